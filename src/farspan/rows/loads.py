@@ -66,9 +66,9 @@ class Loads:
         raise crowded(dataset)
 
     async def commit(self, dataset: str, load_id: str, ticket: str) -> Load:
-        (today, _), members = await self._intake.today(), sorted(self._host.log.members())
+        members = sorted(self._host.log.members())
         failpoint("rows.before_commit")
-        commit = CommitLoad(dataset, load_id, ticket, await self._intake.when(), today, members)
+        commit = CommitLoad(dataset, load_id, ticket, await self._intake.when(), members)
         load = await self._store.table.propose(commit, Load)
         failpoint("rows.after_commit")
         return load

@@ -53,7 +53,9 @@ class BeginLoad(Change):
             )
         else:
             new = self._new(ledger, entry, request, before)
-        _check_may_commit(state, ledger, new, request.replay, self.today[0])
+        state.check_takes(request.replay)
+        ledger.check_in_window(request.day, self.today[0])
+        _check_may_commit(ledger, new)
         if not self.trial:
             self._open(state, ledger, new)
         return replace(new.load, missing=new.missing())
@@ -119,7 +121,6 @@ class CommitLoad(Change):
     load_id: str
     ticket: str
     when: When
-    today: date  # the earliest that it can be by the site's clocks
     members: list[str]
 
     def apply(self, state: State, entry: Entry) -> Load:
@@ -127,7 +128,7 @@ class CommitLoad(Change):
         ledger = state.ledger(self.dataset)
         if isinstance(running := find(ledger, self.load_id, self.ticket), Load):
             return running
-        _check_may_commit(state, ledger, running, replay=True, today=self.today)
+        _check_may_commit(ledger, running)
         numbers = {part.file: number for number, part in running.staged.items()}
         state.unstage(
             running, [numbers[f] for f in losses.unreadable(state, numbers, self.members)]
@@ -296,13 +297,9 @@ def _check_may_correct(ledger: Ledger, before: Load, request: LoadRequest) -> No
         )
 
 
-def _check_may_commit(
-    state: State, ledger: Ledger, running: OpenLoad, replay: bool, today: date
-) -> None:
+def _check_may_commit(ledger: Ledger, running: OpenLoad) -> None:
     """It is asked at the beginning too, so that nobody sends a load in vain."""
     load, newest = running.load, ledger.newest_export
-    state.check_takes(replay)
-    ledger.check_in_window(load.day, today)
     if _takes_back(ledger.committed.get(load.id)):
         _check_alone(ledger, load)
     late = load.as_of and newest and load.as_of < newest
