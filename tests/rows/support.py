@@ -6,6 +6,7 @@ import math
 import numpy as np
 
 from farspan.rows import pages, segment
+from farspan.rows.api import BUCKETS, LoadRequest
 from farspan.rows.batch import Batch
 from farspan.rows.records import SLOTS
 from farspan.rows.segment import FOREVER_US, Run, Runs, hash_keys
@@ -34,7 +35,12 @@ def random_batch(rng, op=None, rows=30, keys=60, row_entries=8) -> Batch:
     return Batch(names, indptr, columns, rng.choice(choices, indptr[-1]), str(op))
 
 
-def expected_rows(batches) -> dict:
+def expected_fold(batches) -> dict:
+    """Like `expected_rows`, for stored batches, in which a key may follow its erasure."""
+    return expected_rows(batches, bars=False)
+
+
+def expected_rows(batches, bars=True) -> dict:
     """{key hash: {column: value}} after applying the batches in order. Erased keys stay out."""
     rows, erased = {}, set()
     for batch in batches:
@@ -43,7 +49,7 @@ def expected_rows(batches) -> dict:
             for key in hashes:
                 rows.pop(key, None)
         if batch.op == "erase":
-            erased.update(hashes)
+            erased.update(hashes if bars else ())
         else:
             for key, start, stop in zip(hashes, batch.indptr, batch.indptr[1:], strict=False):
                 row = {} if key in erased else rows.setdefault(key, {})
@@ -81,6 +87,41 @@ async def load(service, count, seed=0, **shape) -> list[Batch]:
     for number, batch in enumerate(batches):
         await service.put("d", f"{seed}-{number}", batch)
     return batches
+
+
+def request_for(batch, batches=1, **fields) -> LoadRequest:
+    """That of a load of the batch's rows, in ranges of equal width."""
+    bounds = [BUCKETS * number // batches for number in range(batches + 1)]
+    content = segment.digest_of(batch.encode())
+    return LoadRequest(op=batch.op, content=content, bounds=bounds, columns=COLUMNS, **fields)
+
+
+async def stage(service, load, batch, numbers=None) -> None:
+    """Send a load's missing batches, or those with these numbers."""
+    buckets = segment.buckets_of(hash_keys(batch.keys))
+    for number in load.missing if numbers is None else numbers:
+        own = (load.bounds[number] <= buckets) & (buckets < load.bounds[number + 1])
+        await service.stage("d", load.id, load.ticket, number, batch.take(np.flatnonzero(own)))
+
+
+async def run_load(service, batch, batches=1, **fields):
+    """Begin a load of dataset d, stage what it lacks, and commit it."""
+    load = await service.begin("d", request_for(batch, batches, **fields))
+    await stage(service, load, batch)
+    return await service.commit("d", load.id, load.ticket)
+
+
+def rows_like(op="replace", **columns) -> Batch:
+    """Each key has a 1 in the given column."""
+    count = len(columns)
+    return Batch(list(columns), range(count + 1), list(columns.values()), [1] * count, op)
+
+
+async def present(service) -> dict:
+    """The rows of dataset d now."""
+    found = await snapshot(service, await service.cut("d", None, "present"))
+    await service.release("present")
+    return found
 
 
 def copies_on(site, node) -> set[str]:

@@ -7,7 +7,7 @@ import pytest
 from farspan.errors import Conflict
 from farspan.rows import archives, forgotten
 from farspan.rows.batch import Batch
-from tests.inputs.test_overlaps import few_receipts  # noqa: F401
+from farspan.rows.commands import batches
 from tests.rows.support import destroy, hash_of, quick_service, snapshot
 from tests.rows.test_retention import one
 from tests.support.site import Cluster, eventually
@@ -16,9 +16,9 @@ ADD = one("u", op="add")
 
 
 @pytest.fixture
-def run(tmp_path, few_receipts, monkeypatch):  # noqa: F811
+def run(tmp_path, monkeypatch):
+    monkeypatch.setattr(batches, "KEPT_RECEIPTS", 4)
     monkeypatch.setattr(forgotten, "BUCKETS", 2)
-    monkeypatch.setattr(forgotten, "KEPT_A_BUCKET", 1)
     monkeypatch.setattr(archives, "FILE_TRACES", 5)
 
     async def main(story):

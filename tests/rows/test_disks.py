@@ -13,11 +13,20 @@ from farspan.errors import Unavailable
 from farspan.failpoints import Faults
 from farspan.rows import pages
 from farspan.rows.batch import Batch
-from farspan.rows.commands.batches import Record
+from farspan.rows.commands.loads import StageBatch
+from farspan.rows.intake import Kept
 from farspan.rows.repair import Repairer
 from farspan.rows.reserve import Reserves
 from farspan.rows.store import Whole
-from tests.rows.support import destroy, expected_rows, healed, load, quick_service, snapshot
+from tests.rows.support import (
+    destroy,
+    expected_rows,
+    healed,
+    load,
+    quick_service,
+    request_for,
+    snapshot,
+)
 from tests.rows.test_retention import noon, one, today  # noqa: F401
 from tests.support.site import Cluster, eventually
 
@@ -106,11 +115,11 @@ def test_a_copy_from_before_a_removal_gets_no_receipt(at_a_site):
     @at_a_site
     async def story(site, rows):
         await rows.catalogues.set_width("d", 3)
-        record = await rows._intake._save("d", "late", one("u"), None, None)
-        assert isinstance(record, Record)
+        load = await rows.begin("d", request_for(one("u")))
+        saved = await rows._intake.save(Kept(one("u")))
         await rows.outdate_copies()
         with pytest.raises(Unavailable, match="took too long"):
-            await rows.store.table.propose(record)
+            await rows.store.table.propose(StageBatch("d", load.id, load.ticket, 0, saved, 0), bool)
 
 
 @pytest.mark.parametrize("days_back", [0, 1])

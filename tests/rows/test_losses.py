@@ -87,8 +87,7 @@ def test_the_batches_of_a_merged_file_repair_it_once_all_are_back(tmp_path, monk
             assert rows.holdings("d").batches_to_send == [last]
             with pytest.raises(Unavailable, match="no intact copy"):
                 await snapshot(rows, before)
-            later.append(batches[int(last[2:])])
-            await rows.put("d", "under-a-new-id", later[-1])
+            await rows.put("d", last, batches[int(last[2:])])
             assert await snapshot(rows, before) == expected_rows(batches)
             assert await current(rows) == expected_rows(batches + later)
             await healed(site)
@@ -120,13 +119,15 @@ def test_running_a_load_again_repairs_it_even_after_other_loads(tmp_path, op):
         async with Cluster(tmp_path, quick_service()) as cluster:
             site, rows = cluster.site, cluster.site.services["n0"]
             await rows.catalogues.set_width("d", COLUMNS)
-            await to_thread(ingest, site.connect("loader"), "d", matrix, op=op)
+            await to_thread(ingest, site.connect("loader"), "d", matrix, op=op, load_id="night")
             await rows.host.log.sync()
             (file,) = rows.store.state.files.values()
             batches = await load(rows, 1, op="add")
             destroy(site, file)
             await eventually(lambda: rows.holdings("d").unreadable == 1)
-            await to_thread(ingest, site.connect("loader"), "d", matrix, op=op)
+            held = rows.holdings("d")
+            assert (held.loads_to_send, held.batches_to_send) == (["night"], [])
+            await to_thread(ingest, site.connect("loader"), "d", matrix, op=op, load_id="night")
             loaded = Batch.from_matrix(range(40), matrix)
             assert await current(rows) == expected_rows([loaded, *batches])
 

@@ -13,7 +13,7 @@ from farspan.rows.segment import FOREVER_US
 from farspan.rows.wire_reader import Reader
 from tests.rows.support import (
     COLUMNS,
-    expected_rows,
+    expected_fold,
     random_batch,
     rows_of,
     runs_in,
@@ -83,7 +83,7 @@ def test_rows_cost_about_what_they_contain(rows, length, values, most_bytes):
 @pytest.mark.parametrize("value", [1, 2, 2**24, 2**24 + 1, 2**24 + 2, 2**31, -1, 0.5, 1e-45, 1e30])
 def test_the_edges_of_each_kind_of_value_and_column_come_back(value):
     batch = Batch(["a", "b", "c"], [0, 3, 3, 5], [2**26 - 1, 0, 1, 0, 2**24], [1, value, 1, 1, 1])
-    assert rows_of(shard_of([Batch.decode(batch.encode())], 2**26)) == expected_rows([batch])
+    assert rows_of(shard_of([Batch.decode(batch.encode())], 2**26)) == expected_fold([batch])
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -95,7 +95,7 @@ def test_slices_and_long_unsorted_rows_change_no_sum(monkeypatch, seed):
     for batch in batches:
         batch.indices *= 2**26 // COLUMNS
     decoded = [Batch.decode(batch.encode()) for batch in batches]
-    assert rows_of(shard_of(decoded, 2**26)) == expected_rows(batches)
+    assert rows_of(shard_of(decoded, 2**26)) == expected_fold(batches)
 
 
 def test_a_range_of_slots_reads_none_but_its_own_long_rows():
@@ -125,7 +125,7 @@ def test_a_segment_of_0_1_0_is_made_to_the_byte_read_and_packed_by_compaction():
     new = segment.merge(runs_in([old]), 0, SLOTS, [], -1).content
     assert len(new) < 0.8 * len(old)
     shards = [shard_at(runs_in([content]), FOREVER_US, 997) for content in (old, new)]
-    assert rows_of(shards[0]) == rows_of(shards[1]) == expected_rows([batch])
+    assert rows_of(shards[0]) == rows_of(shards[1]) == expected_fold([batch])
 
 
 def costly(kind) -> Batch:

@@ -109,10 +109,12 @@ def test_a_window_a_full_load_and_a_deletion_through_the_commands(tmp_path, caps
         def run(*words, at="a", code=0):
             return command(sites.profile(at), capsys, *words, code=code)
 
-        def ingest(at, users, age, *options):
+        def ingest(at, users, age, *options, code=0):
             lines = [f"{user},{item},{rng.integers(1, 9)}" for user in users for item in range(6)]
             (path := tmp_path / "plays.csv").write_text("\n".join(["user,item,value", *lines]))
-            run("ingest", "d", path, "--day", today - timedelta(age), *options, at=at)
+            return run(
+                "ingest", "d", path, "--day", today - timedelta(age), *options, at=at, code=code
+            )
 
         def rows_on_night(night):
             for name in sites.sites:
@@ -125,7 +127,7 @@ def test_a_window_a_full_load_and_a_deletion_through_the_commands(tmp_path, caps
             "dataset", "create", "d", "--columns", 6, "--window-days", 2
         )
         run("model", "create", "m", "--dataset", "d", "-k", 2)
-        ingest("a", range(500), 3)
+        assert "no job would see it" in ingest("a", range(500), 3, code=2)
         ingest("a", range(30), 2)
         ingest("a", range(20, 40), 0)
         ingest("b", range(50), 1)

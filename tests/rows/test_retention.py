@@ -68,13 +68,15 @@ class Days:
     """A plain model: for each day, `add` batches whose sum is that day's part of the rows."""
 
     def __init__(self):
-        self.loads, self.erased_on = [], {}
+        self.loads, self.erased = [], {}
 
     def put(self, batch_id, batch, day, full_from=None):
+        """A batch without a day is dated today."""
         if batch.op == "erase":
-            self.erased_on |= dict.fromkeys(batch.keys, today())
-        elif day:
-            batch = without(batch, {k for k, on in self.erased_on.items() if day <= on}, batch.op)
+            self.erased |= dict.fromkeys(batch.keys)
+        else:
+            out = {key for key, back in self.erased.items() if not back or (day or today()) < back}
+            batch = without(batch, out, batch.op)
         if batch.op != "add":
             self.loads = [
                 (i, d, without(b, set(batch.keys), "add") if batch.op == "erase" or d == day else b)
@@ -106,16 +108,19 @@ def test_nights_of_days_full_loads_and_erasures_match_the_model(
             for night in range(10):
                 set_day(night)
                 rows = site.services[f"n{night % 3}"]
+                if model.erased:
+                    await rows.readmit("d", f"{night}", Batch.erasing([*model.erased]), today())
+                    model.erased = dict.fromkeys(model.erased, today())
                 failpoints.arm(Faults({"rows.after_swap": Trap("raise", at_hit=2)}))
                 for number in range(4):
-                    day = window_days and today() - timedelta(int(rng.integers(5)))
+                    day = window_days and today() - timedelta(int(rng.integers(4)))
                     batch, first = random_batch(rng), f"{night}-{number}"
                     steps = [(first, batch, None if batch.op == "erase" else day, None)]
                     if batch.op == "replace" and rng.random() < 0.6:
                         steps.append((f"{first}-add", random_batch(rng, "add", rows=5), day, None))
                         steps.append((f"{first}-end", random_batch(rng, "replace"), day, first))
                     for step in steps:
-                        await rows.put("d", *step[:2], 2 * DAY_S, *step[2:])
+                        await rows.put("d", *step[:2], 2 * DAY_S, *step[2:], as_of=today())
                         model.put(*step)
                     cut = await rows.cut("d", None, first)
                     kept.append((first, cut, model.rows(today() - timedelta(3))))
@@ -172,7 +177,7 @@ def test_days_and_full_loads_are_checked(tmp_path):
         assert client.widen("d", 4).window_days == 9
         client.put("d", "b", one("x"), day=today())
         ingest(connection, "d", matrix, day=today(), load_id="night")
-        yesterday = today() - timedelta(1)
+        yesterday, too_old = today() - timedelta(1), today() - timedelta(10)
         for error, message, call in [
             (Conflict, "window of 9", lambda: client.create_dataset("d", 4, window_days=8)),
             (Conflict, "no window", lambda: client.create_dataset("plain", 4, window_days=8)),
@@ -180,6 +185,8 @@ def test_days_and_full_loads_are_checked(tmp_path):
             (BadInput, "which day", lambda: client.put("d", "c", one("x"))),
             (BadInput, "without a window", lambda: client.put("plain", "c", one("x"), day=today())),
             (BadInput, "today is", lambda: client.put("d", "c", one("x"), day="2999-01-01")),
+            (BadInput, "no job would", lambda: client.put("d", "c", one("x"), day=too_old)),
+            (BadInput, "no job would", lambda: ingest(connection, "d", matrix, day=too_old)),
             (BadInput, "every day", lambda: client.put("d", "c", Batch.erasing([1]), day=today())),
             (Conflict, "batch of 2", lambda: client.put("d", "b", one("x"), day=yesterday)),
             (
@@ -191,12 +198,12 @@ def test_days_and_full_loads_are_checked(tmp_path):
             (
                 BadInput,
                 "cannot be add",
-                lambda: ingest(connection, "plain", matrix, op="add", full=True),
+                lambda: ingest(connection, "plain", matrix, op="add", load_id="a", full=True),
             ),
             (BadInput, "row", lambda: ingest(connection, "plain", matrix[:0], full=True)),
             (
                 Conflict,
-                "load of 2",
+                "is of 2",
                 lambda: ingest(connection, "d", matrix, day=yesterday, load_id="night"),
             ),
         ]:
@@ -222,7 +229,7 @@ def test_what_a_full_load_lacks_leaves_later_cuts_and_then_the_disks(tmp_path):
                 await rows.put("d", night, one("planted-key"))
                 before = await rows.cut("d", None, "before")
                 for again in (0, 1):
-                    loaded = await to_thread(ingest, loader, "d", matrix, full=True)
+                    loaded = await to_thread(ingest, loader, "d", matrix, full=True, load_id=night)
                     assert loaded.batches_found == again
                 assert await snapshot(rows, await rows.cut("d", None, night)) == expected
             set_day(2)

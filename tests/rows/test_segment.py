@@ -9,7 +9,7 @@ from farspan.rows.segment import FOREVER_US
 from farspan.rows.texts import Texts
 from tests.rows.support import (
     COLUMNS,
-    expected_rows,
+    expected_fold,
     hash_of,
     random_batch,
     rows_of,
@@ -29,7 +29,7 @@ def test_every_cut_matches_the_model(seed):
     rng.shuffle(runs.runs)
     for cutoff in range(len(batches) + 1):
         shard = shard_at(runs, cutoff, COLUMNS)
-        assert rows_of(shard) == expected_rows(batches[:cutoff])
+        assert rows_of(shard) == expected_fold(batches[:cutoff])
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -42,7 +42,7 @@ def test_merging_keeps_fenced_and_recent_cuts(seed):
     assert merged.rows < sum(segment.from_batch(batch).rows for batch in batches)
     for cutoff in [3, 7, 12, 13, 14, 15, 16]:
         shard = shard_at(runs_in([merged.content]), cutoff, COLUMNS)
-        assert rows_of(shard) == expected_rows(batches[:cutoff])
+        assert rows_of(shard) == expected_fold(batches[:cutoff])
 
 
 def test_shards_do_not_depend_on_batching_or_order():
@@ -146,7 +146,7 @@ def test_fuzzed_batches_are_refused_or_stored_faithfully():
         except (BadInput, TooLarge):
             continue
         accepted += 1
-        assert rows_of(shard_of([batch], 2**26)) == expected_rows([batch])
+        assert rows_of(shard_of([batch], 2**26)) == expected_fold([batch])
     assert 100 < accepted < 1900
 
 

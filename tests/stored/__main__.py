@@ -82,7 +82,7 @@ def until(condition):
         time.sleep(0.2)
 
 
-def slide_a_window(history):
+def slide_a_window(federation, history):
     """Load a day that expires, one that only its grace keeps, and those of the window."""
     home, today = history.at[SITES[0]], datetime.now(UTC).date()
     home.rows.create_dataset(WINDOWED, columns=len(ITEMS), window_days=WINDOW_DAYS)
@@ -90,6 +90,8 @@ def slide_a_window(history):
     home.jobs.wait_declared(WINDOWED)
     days = [today - timedelta(back) for back in range(WINDOW_DAYS + 2, -1, -1)]
     for day in days:
+        for site in SITES:  # a day is refused once it has left the window
+            federation.skew_clock(site, offset_s=-86_400 * max(0, (today - day).days - WINDOW_DAYS))
         for client in history.at.values():
             keys = [f"visitor {day} {number}" for number in range(DAY_ROWS)]
             batch = Batch.from_matrix(keys, sp.csr_array(history.draw(DAY_ROWS) * 1.0))
@@ -141,7 +143,7 @@ def live(federation):
     home.versions.roll_back("weighted")
     until(lambda: not home.versions.history("weighted")[0].unaware)
     load_and_erase(home)
-    window = slide_a_window(history)
+    window = slide_a_window(federation, history)
     OperatorClient(home.connection).revoke(Revoke(east, "abc123", "lost"))
 
     # One site's log keeps every command, and the other's becomes a checkpoint of every table.

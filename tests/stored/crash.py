@@ -43,15 +43,17 @@ def lines(item):
 
 
 def load_half(client, dataset):
-    put, calls = RowsClient.put, count()
+    sender = "stage_batch" if hasattr(RowsClient, "stage_batch") else "put"
+    put, calls = getattr(RowsClient, sender), count()
 
     def dying(*arguments, **options):
         if next(calls) >= 3:
             raise InterruptedError
         return put(*arguments, **options)
 
-    with patch.object(RowsClient, "put", dying), suppress(InterruptedError):
-        client.ingest(dataset, lines(2), **LOADS[dataset])
+    with patch.object(RowsClient, sender, dying), suppress(InterruptedError):
+        needed = {"load_id": "any-new-id"} if sender == "stage_batch" else {}
+        client.ingest(dataset, lines(2), **needed | LOADS[dataset])
         raise AssertionError("the load had too few batches")
 
 

@@ -13,11 +13,13 @@ from tests.stored.crash import BATCH_BYTES, ERASURES, LOADS, SITES, USERS, lines
 from tests.stored.test_releases import PATIENCE_S, YEAR_S, files
 from tests.support.waiting import until
 
-WITHOUT_MARKS = ("fb59941", "040411f")  # so their erasures are to be repeated after an upgrade
+# They recorded neither erased keys nor a load's lines. So their erasures are to be repeated after an
+# upgrade, and their unfinished loads to be corrected.
+FIRST = ("fb59941", "040411f")
 
 
 @pytest.mark.parametrize("years", [-5, 20])
-@pytest.mark.parametrize("release", [*WITHOUT_MARKS, "0.2.0", "0.3.0", "0.4.0"])
+@pytest.mark.parametrize("release", [*FIRST, "0.2.0", "0.3.0", "0.4.0", "23cf76c"])
 def test_loads_and_erasures_that_were_under_way_end_right(release, years, tmp_path, monkeypatch):
     monkeypatch.setattr(staging, "BATCH_BYTES", BATCH_BYTES)
     for name, content in files(Path(__file__).parent / "crashed" / f"{release}.tar.xz").items():
@@ -31,10 +33,13 @@ def test_loads_and_erasures_that_were_under_way_end_right(release, years, tmp_pa
             federation.skew_clock(site, offset_s=years * YEAR_S)
         client = Client(federation.connect(SITES[0]))
         for dataset, options in LOADS.items():
-            for batch_id, (keys, within_s) in ERASURES.items() if release in WITHOUT_MARKS else ():
+            for batch_id, (keys, within_s) in ERASURES.items() if release in FIRST else ():
                 client.rows.erase(dataset, keys, within_s, batch_id)
+            options = {"load_id": "any-new-id"} | options
+            if release in FIRST:
+                options |= {"load_id": client.rows.loads(dataset)[-1].id, "correct": True}
             loaded = client.ingest(dataset, lines(2), **options)
-            assert 0 < loaded.batches_found < loaded.batches
+            assert loaded.corrected and loaded.erased_rows == len(erased)
 
             job = client.jobs.submit(JobRequest(model=dataset)).job
             model = client.model(dataset, client.jobs.wait(job, PATIENCE_S).version)

@@ -123,7 +123,7 @@ class Load(Struct, frozen=True, kw_only=True):
     ticket: str  # stands for this beginning of it, and is never used again
     op: Op
     content: str  # empty if an earlier release did not record it, or saved only a part
-    index: int  # of the entry in the site log that began it
+    index: int  # of the entry in the site log by which its latest run began
     columns: int  # entries in later ones are sent as waiting
     day: date | None = None
     as_of: date | None = None

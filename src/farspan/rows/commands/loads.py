@@ -36,15 +36,11 @@ class BeginLoad(Change):
         newest_index = max(before.index if before else 0, running.load.index if running else 0)
         overtaken = request.seen_index is not None and request.seen_index < newest_index
         if before and _has_lines_of(before, request) and (before.full or not request.full):
-            if not self.trial and request.correct and not overtaken:
-                state.abort(ledger, before.id)
-            if not self.trial and request.seal and not ledger.is_sealed(request.seal):
-                seal(ledger, request.seal, ledger.stamp(entry.time_us))
-            return before
+            return before if self.trial else self._rerun(state, entry, before, overtaken)
         if before:
             _check_may_correct(ledger, before, request)
         if running and _resumes(running.load, request):
-            load = replace(running.load, seal=request.seal or running.load.seal)
+            load = replace(running.load, seal=request.seal or running.load.seal, index=entry.index)
             new = replace(running, load=load, any_day=request.any_day, touched_us=entry.time_us)
         elif overtaken:
             raise Unavailable(
@@ -59,6 +55,17 @@ class BeginLoad(Change):
         if not self.trial:
             self._open(state, ledger, new)
         return replace(new.load, missing=new.missing())
+
+    def _rerun(self, state: State, entry: Entry, load: Load, overtaken: bool) -> Load:
+        """The committed lines are the id's latest word, unless a later run has said otherwise."""
+        ledger, request = state.ledger(self.dataset), self.request
+        if not overtaken:
+            load = ledger.committed[load.id] = replace(load, index=entry.index)
+            if request.correct:
+                state.abort(ledger, load.id)
+        if request.seal and not ledger.is_sealed(request.seal):
+            seal(ledger, request.seal, ledger.stamp(entry.time_us))
+        return load
 
     def _new(
         self, ledger: Ledger, entry: Entry, request: LoadRequest, before: Load | None
