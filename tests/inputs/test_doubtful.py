@@ -12,11 +12,9 @@ from farspan.client.loading import ingest
 from farspan.errors import BadInput
 from farspan.rows.batch import Batch
 from tests.client.test_two_readings import model
-from tests.inputs import test_reruns
 from tests.inputs.support import read, write
 from tests.inputs.test_folders import put
 
-at_a_site = test_reruns.at_a_site
 LINES = "user,item\nu,a\n"
 
 
@@ -38,16 +36,14 @@ def test_a_partition_s_only_data_is_hidden(tmp_path):
         read(tmp_path)
 
 
-def test_a_full_load_drops_no_rows_for_an_empty_partition(at_a_site, tmp_path_factory):
-    @at_a_site
-    def story(site):
-        site.client.create_dataset("d", items=["a"])
-        site.load([("v", "a", 1)])
-        put((folder := tmp_path_factory.mktemp("input")) / "region=eu/0.csv", LINES)
-        (folder / "region=us").mkdir()
-        with pytest.raises(BadInput, match="region=us has no files"):
-            ingest(site.connection, "d", folder, full=True)
-        site.check([("v", "a", 1)])
+def test_a_full_load_drops_no_rows_for_an_empty_partition(site, tmp_path_factory):
+    site.client.create_dataset("d", items=["a"])
+    site.load([("v", "a", 1)])
+    put((folder := tmp_path_factory.mktemp("input")) / "region=eu/0.csv", LINES)
+    (folder / "region=us").mkdir()
+    with pytest.raises(BadInput, match="region=us has no files"):
+        ingest(site.connection, "d", folder, full=True)
+    site.check([("v", "a", 1)])
 
 
 @pytest.mark.parametrize("use", [Batch.erasing, model().lookup])

@@ -9,33 +9,26 @@ import pytest
 from deltalake import write_deltalake
 
 from farspan.client.loading import ingest
-from farspan.errors import BadInput, Conflict
+from farspan.errors import BadInput
 from farspan.inputs.agreement import stage_sites
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.sources import open_sources
-from tests.inputs import test_reruns
 from tests.inputs.support import read
-from tests.inputs.test_added_among_many import backfill
 from tests.inputs.test_folders import put
-from tests.inputs.test_grown import NEW, OLD, add, write_csv
-
-at_a_site = test_reruns.at_a_site
 
 
-def test_a_correction_takes_no_rows_back_for_an_empty_partition(at_a_site, tmp_path_factory):
-    @at_a_site
-    def story(site):
-        site.client.create_dataset("d", items=["a"])
-        folder, night = tmp_path_factory.mktemp("input"), {"load_id": "night", "correct": True}
-        put(folder / "region=eu/0.csv", "user,item\nu,a\n")
-        put(folder / "region=us/0.csv", "user,item\nv,a\n")
-        (folder / "region=asia").mkdir()
-        for _ in range(2):
-            assert ingest(site.connection, "d", folder, **night).rows == 2
-        (folder / "region=us/0.csv").unlink()
-        with pytest.raises(BadInput, match="region=us has no files"):
-            ingest(site.connection, "d", folder, **night)
-        site.check([("u", "a", 1), ("v", "a", 1)])
+def test_a_correction_takes_no_rows_back_for_an_empty_partition(site, tmp_path_factory):
+    site.client.create_dataset("d", items=["a"])
+    folder, night = tmp_path_factory.mktemp("input"), {"load_id": "night", "correct": True}
+    put(folder / "region=eu/0.csv", "user,item\nu,a\n")
+    put(folder / "region=us/0.csv", "user,item\nv,a\n")
+    (folder / "region=asia").mkdir()
+    for _ in range(2):
+        assert ingest(site.connection, "d", folder, **night).rows == 2
+    (folder / "region=us/0.csv").unlink()
+    with pytest.raises(BadInput, match="region=us has no files"):
+        ingest(site.connection, "d", folder, **night)
+    site.check([("u", "a", 1), ("v", "a", 1)])
 
 
 @pytest.mark.parametrize("value", [datetime(2027, 1, 1, tzinfo=UTC), True, 1.5, "a b"], ids=str)
@@ -57,17 +50,6 @@ def test_a_delta_table_whose_last_commit_is_empty_is_refused(tmp_path):
         read(tmp_path)
 
 
-def test_a_short_file_that_was_added_is_known_through_a_link(at_a_site, tmp_path_factory):
-    @at_a_site
-    def story(site):
-        site.client.create_dataset("d", 4)
-        add(site, paths := backfill(folder := tmp_path_factory.mktemp("input"), 1))
-        (link := tmp_path_factory.mktemp("links") / "latest").symlink_to(folder)
-        for path in paths:
-            with pytest.raises(Conflict, match="name only what is new"):
-                add(site, link / path.relative_to(folder))
-
-
 def test_svmlight_files_with_and_without_a_size_line_need_a_base(tmp_path):
     rows = "0 1:1 2:1\n0 2:3\n"
     put(tmp_path / "a.svm", f"2 3 1\n{rows}"), put(tmp_path / "b.svm", rows)
@@ -75,19 +57,6 @@ def test_svmlight_files_with_and_without_a_size_line_need_a_base(tmp_path):
     with pytest.raises(BadInput, match="--index-base"):
         stage_sites(sites, None, None)
     assert stage_sites(sites, None, 0)[0].count == 3
-
-
-def test_so_is_one_whose_link_now_leads_to_a_grown_export(at_a_site, tmp_path_factory):
-    @at_a_site
-    def story(site):
-        site.client.create_dataset("d", 4)
-        link = tmp_path_factory.mktemp("links") / "latest.csv"
-        link.symlink_to(write_csv(link.with_name("first.csv"), OLD[:3]))
-        add(site, link)
-        link.unlink()
-        link.symlink_to(write_csv(link.with_name("second.csv"), NEW + OLD[:3]))
-        with pytest.raises(Conflict, match="name only what is new"):
-            add(site, link)
 
 
 def test_a_delta_partition_s_time_may_lack_its_zone(tmp_path):

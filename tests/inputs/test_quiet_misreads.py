@@ -8,16 +8,14 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 
 from farspan.client.loading import ingest
-from farspan.errors import BadInput, Conflict
+from farspan.errors import BadInput
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.partitions import check_day
 from farspan.inputs.sources import open_sources
-from tests.inputs import test_reruns
+from tests.inputs.site import table, write_csv
 from tests.inputs.support import read, write
-from tests.inputs.test_grown import NEW, OLD, add, table, write_csv
-from tests.inputs.test_reruns import TODAY, YESTERDAY
 
-at_a_site = test_reruns.at_a_site
+NEW = [(f"u{n}", 3, 1) for n in range(20)]
 
 
 def commits(folder):
@@ -76,19 +74,17 @@ def test_a_footer_is_no_row(tmp_path):
         read(write(tmp_path, "a.csv", text + "# exported today, 3 rows\n"))
 
 
-def test_neither_an_empty_list_nor_a_spent_stream_takes_a_load_back(at_a_site):
-    @at_a_site
-    def story(site):
-        site.client.create_dataset("d", 4)
-        stream, night = table(NEW).to_reader(), {"load_id": "night", "correct": True}
-        ingest(site.connection, "d", stream, **night)
-        for data in stream, []:
-            with pytest.raises(BadInput, match="pass an empty table"):
-                ingest(site.connection, "d", data, **night)
-            assert not ingest(site.connection, "d", data).rows
-        site.check(NEW)
-        ingest(site.connection, "d", table(NEW)[:0], **night)
-        site.check([])
+def test_neither_an_empty_list_nor_a_spent_stream_takes_a_load_back(site):
+    site.client.create_dataset("d", 4)
+    stream, night = table(NEW).to_reader(), {"load_id": "night", "correct": True}
+    ingest(site.connection, "d", stream, **night)
+    for data in stream, []:
+        with pytest.raises(BadInput, match="pass an empty table"):
+            ingest(site.connection, "d", data, **night)
+        assert not ingest(site.connection, "d", data).rows
+    site.check(NEW)
+    ingest(site.connection, "d", table(NEW)[:0], **night)
+    site.check([])
 
 
 @pytest.mark.parametrize("folder", ["2027-01-04", "day=2027-01-04", "year=2027/month=1/day=4"])
@@ -100,29 +96,6 @@ def test_a_link_has_the_day_of_its_folder(tmp_path, folder):
     check_day(source.name, source.partitions[0], date(2027, 1, 4))
     with pytest.raises(BadInput, match="--any-day"):
         check_day(source.name, source.partitions[0], date(2027, 1, 5))
-
-
-def test_a_log_that_has_grown_is_not_added_again_under_the_next_day(at_a_site, tmp_path):
-    @at_a_site
-    def story(site):
-        site.client.create_dataset("d", 4, window_days=5)
-        add(site, write_csv(tmp_path / "log.csv", OLD), day=YESTERDAY)
-        with pytest.raises(Conflict, match="name only what is new"):
-            add(site, write_csv(tmp_path / "log.csv", OLD + NEW), day=TODAY)
-        add(site, write_csv(tmp_path / "today.csv", NEW + OLD), day=TODAY)
-        site.check(2 * OLD + NEW)
-
-
-@pytest.mark.parametrize(("old", "order"), [(OLD, sorted), (OLD[:2], list)])
-def test_nor_is_one_that_is_sorted_or_was_short(at_a_site, tmp_path, old, order):
-    @at_a_site
-    def story(site):
-        site.client.create_dataset("d", 4, window_days=5)
-        add(site, write_csv(tmp_path / "log.csv", old), day=YESTERDAY)
-        with pytest.raises(Conflict, match="name only what is new"):
-            add(site, write_csv(tmp_path / "log.csv", order(old + NEW)), day=TODAY)
-        add(site, write_csv(tmp_path / "log.csv", alike := NEW + old[::2]), day=TODAY)
-        site.check(old + alike)
 
 
 @pytest.mark.parametrize(

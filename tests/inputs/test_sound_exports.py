@@ -4,11 +4,9 @@ import pytest
 
 from farspan.client.loading import ingest
 from farspan.errors import BadInput
-from tests.inputs import test_reruns
+from tests.inputs.site import TODAY
 from tests.inputs.support import read, write
-from tests.inputs.test_reruns import TODAY
 
-at_a_site = test_reruns.at_a_site
 TEXT = "user,item\nu,a\n"
 
 
@@ -63,18 +61,16 @@ def test_a_point_may_group_thousands_if_another_part_has_whole_numbers(tmp_path,
     assert read(tmp_path)["u"] == {"a": 1.5}
 
 
-def test_a_late_export_follows_an_empty_one_and_another_feed(at_a_site, tmp_path_factory):
-    @at_a_site
-    def story(site):
-        def night():
-            options = {"day": TODAY, "load_id": "night", "correct": True, "seal": "night"}
-            ingest(site.connection, "d", folder, **options)
+def test_a_late_export_follows_an_empty_one_and_another_feed(site, tmp_path_factory):
+    def night():
+        options = {"day": TODAY, "load_id": "night", "correct": True, "seal": "night"}
+        ingest(site.connection, "d", folder, **options)
 
-        site.client.create_dataset("d", items=["a"], window_days=30)
-        write(folder := tmp_path_factory.mktemp("input"), "_SUCCESS", "")
+    site.client.create_dataset("d", items=["a"], window_days=30)
+    write(folder := tmp_path_factory.mktemp("input"), "_SUCCESS", "")
+    night()
+    site.load([("app", "a", 1)], day=TODAY)
+    write(folder, "part-0.csv", TEXT)
+    for _ in range(2):
         night()
-        site.load([("app", "a", 1)], day=TODAY)
-        write(folder, "part-0.csv", TEXT)
-        for _ in range(2):
-            night()
-            site.check([("app", "a", 1), ("u", "a", 1)])
+        site.check([("app", "a", 1), ("u", "a", 1)])

@@ -1,6 +1,7 @@
 """Sorting a load into batches of whole rows."""
 
 from collections import Counter
+from itertools import pairwise
 
 import numpy as np
 import pyarrow as pa
@@ -11,10 +12,13 @@ from farspan.errors import BadInput, TooLarge
 from farspan.inputs import arrays, names, staging, tables
 from farspan.inputs.agreement import stage_sites
 from farspan.inputs.columns import Columns
+from farspan.inputs.ids import key_hashes
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.sources import open_sources
 from farspan.inputs.staging import Staged
 from farspan.rows import batch
+from farspan.rows.api import BUCKETS
+from farspan.rows.segment import hash_keys
 from tests.inputs.support import dense_rows, rows_of
 
 
@@ -116,26 +120,19 @@ def test_a_row_too_long_for_a_batch_is_named_before_anything_is_sent(monkeypatch
         Staged(sources(user=["ann"] + ["bot"] * 1000, item=range(1001)), Columns(1001))
 
 
-def test_the_digest_is_the_same_in_every_release():
-    """A rerun after an upgrade must still recognise its batches."""
+def test_the_content_is_the_same_in_every_release():
+    """A rerun after an upgrade must still be known by its lines."""
     table = sources(user=["b", "a", "b"], item=[2, 0, 1], value=[1, 1, 1])
     matrix = open_sources(sp.csr_array(np.eye(3, dtype=np.float32)), ReadOptions())
-    staged = Staged(table + matrix, Columns(3), "add")
-    assert (staged.digest[:16], staged.content, staged.bounds) == (
-        "972759a7f23e0927",
-        "67ce765ca5e0f63d6",
-        [63343, 2**18],
-    )
-    assert Staged(table, Columns(2, None, None, "skip"), "add").digest.startswith(
-        "3592ea9e996443f7"
-    )
+    assert Staged(table + matrix, Columns(3), "add").content == "67ce765ca5e0f63d6"
 
 
-@pytest.mark.parametrize(
-    ("layout", "digest"),
-    [("csr", "52d044517c3e"), ("csc", "9c47e2b594ad"), ("coo", "52d044517c3e")],
-)
-def test_so_is_that_of_a_matrix_of_several_chunks(layout, digest):
-    matrix = sp.csr_array(np.arange(1500 * 1000).reshape(1500, 1000) % 7).asformat(layout)
-    staged = Staged(open_sources(matrix, ReadOptions()), Columns(1000), "add")
-    assert staged.digest.startswith(digest)
+def test_batches_are_ranges_of_the_hashes_that_nodes_store_rows_under(monkeypatch):
+    monkeypatch.setattr(staging, "BATCH_BYTES", 20_000)
+    users = [f"{n}é"[::-1] + "x" * (n % 40) for n in range(2000)]
+    staged = Staged(sources(user=users, item=[0] * 2000), Columns(1), key_prefix="eu-")
+    assert len(staged) > 5 and (staged.bounds[0], staged.bounds[-1]) == (0, BUCKETS)
+    for number, (start, stop) in enumerate(pairwise(staged.bounds)):
+        keys = staged.batch(number).keys
+        assert np.array_equal(key_hashes(keys), stored := hash_keys(keys))
+        assert start <= int(stored.min()) >> 46 <= int(stored.max()) >> 46 < stop

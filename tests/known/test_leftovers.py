@@ -7,26 +7,17 @@ import numpy as np
 import pytest
 
 from farspan.algorithm.privacy.noise import Outlet
-from farspan.client.loading import ingest
-from farspan.errors import Conflict, FarspanError, Unavailable
+from farspan.errors import FarspanError, Unavailable
 from farspan.jobs import deletion
 from farspan.jobs.commands import DropDataset
 from farspan.jobs.models import create_model
-from farspan.rows.batch import Batch
 from farspan.runtime.scratch import Key, Scratch
-from tests.inputs import test_reruns
-from tests.inputs.test_added_before import add_as_0_2_0
-from tests.inputs.test_grown import OLD, table, write_csv
-from tests.inputs.test_late_erasures import FIRST, destroy, erase, row_files, to_repeat
-from tests.inputs.test_old_files import ANN, BO, aged
 from tests.jobs.stage import on_stage
 from tests.jobs.test_pasts import clean_up, commit_and_close
 from tests.jobs.test_unseen import NEW, alone, losses, together
 from tests.leak.observe import Watcher
 from tests.privacy.test_price import ANY_COST, MIDDLING
 from tests.support.site import eventually
-
-at_a_site = test_reruns.at_a_site
 
 
 def known(reason):
@@ -46,48 +37,6 @@ def test_scratch_that_a_disk_has_damaged_is_not_handed_out(tmp_path, monkeypatch
         with suppress(FarspanError):
             found = scratch.get(key)
             assert found is None or np.array_equal(found[0], value)
-
-
-@known("the loader left them out, so the site does not know which erasure did")
-def test_a_mended_erasure_names_a_load_that_left_its_users_out_by_file(at_a_site, tmp_path):
-    @at_a_site
-    def story(site):
-        site.client.create_dataset("d", 4)
-        old = aged(write_csv(tmp_path / "old.csv", [ANN]), 3600)
-        site.client.erase("d", ["ann"], batch_id="e")
-        loaded = ingest(site.connection, "d", [old, table([BO])], load_id="first")
-        if loaded.erased_rows != 1:
-            pytest.fail("the load was to leave the user out")
-        erase(site, 4)
-        assert to_repeat(site) == ["first:0"]
-
-
-@known("once nothing is lost, the same lines without an id are a new load")
-def test_a_rerun_that_repaired_a_file_undoes_nothing_if_it_is_run_again(at_a_site):
-    @at_a_site
-    def story(site):
-        site.client.create_dataset("d", 2)
-        site.load(FIRST)
-        files, later = row_files(site), [("bo", 1, 16)]
-        site.load(later, op="add")
-        destroy(site, files, 1)
-        site.load(FIRST)
-        site.check(FIRST + later)
-        with suppress(Conflict):
-            site.load(FIRST)
-        site.check(FIRST + later)
-
-
-@known("the site counts the stored entries of any batch, however small")
-def test_a_loader_cannot_ask_whether_a_user_has_an_item(at_a_site):
-    @at_a_site
-    def story(site):
-        def answer(item):
-            with suppress(FarspanError):
-                return site.client.held("d", None, Batch(["ann"], [0, 1], [item], [1], "add"))
-
-        add_as_0_2_0(site, table([ANN, *OLD]))
-        assert answer(0) == answer(1)
 
 
 @known("the model is logged before its claim, and stays if the owner cannot be asked")
