@@ -2,6 +2,9 @@
 
 Values are small integers, so sums are exact. Column s is non-zero in every row of the s-th site
 and in no other, so a version's mean tells whether that site took part.
+
+An erased key stays out. So that a long campaign keeps its rows, each batch brings new users,
+called guests, and erasures take only those. Every guest is in a later batch too.
 """
 
 from collections.abc import Sequence
@@ -15,9 +18,10 @@ from farspan.rows.batch import Batch, Op
 from farspan.specs import LONG_ROW, MAX_SITES
 
 COLUMNS = 4096
-KEYS = 4400  # at each site
+KEYS = 4400  # at each site, beside the guests
 FIRST_ROWS = 4000
 BATCH_ROWS = 40
+GUESTS, STAY = 4, 10  # of each batch; an erasure takes those of so many batches before it
 DAY_ROWS = 200
 ROW_LENGTH = 50
 TASTES = 48
@@ -39,14 +43,21 @@ def key_prefix(site: str) -> str:
 
 
 def make_rows(seed: int, site: int, number: int, forged: bool = False) -> Rows:
-    """A site's batch. Number 0 is its first load, and every later one changes 10 rows or more."""
+    """A site's batch. Number 0 is its first load."""
     random = np.random.default_rng([seed, site, number, forged])
     op: Op = random.choice(["replace", "add", "erase"], p=[0.7, 0.2, 0.1]) if number else "replace"
-    count = BATCH_ROWS if number else FIRST_ROWS
-    keys = random.choice(KEYS, count, replace=False)
     if op == "erase":
-        return Rows("erase", keys, sparse.csr_array((count, COLUMNS)))
-    return Rows(str(op), keys, draw(random, site, count))
+        keys = _guests(number - STAY - forged, number - forged)
+        return Rows("erase", keys, sparse.csr_array((len(keys), COLUMNS)))
+    regulars = random.choice(KEYS, BATCH_ROWS if number else FIRST_ROWS, replace=False)
+    earlier = _guests(number - STAY, number - STAY + 1 if number else 0)
+    keys = np.concatenate([regulars, earlier, _guests(number, number + 1)])
+    return Rows(str(op), keys, draw(random, site, len(keys)))
+
+
+def _guests(start: int, stop: int) -> np.ndarray:
+    """The keys of those who first come in these batches."""
+    return KEYS + np.arange((start + STAY) * GUESTS, (stop + STAY) * GUESTS)
 
 
 @cache
@@ -85,9 +96,9 @@ class History:
         """The site's rows after its first `count` batches."""
         end = self._ends[count]
         keys, ops, order = self._keys[:end], self._ops[:end], np.arange(end)
-        last_reset = np.zeros(KEYS, int)
-        np.maximum.at(last_reset, keys[ops != "a"], order[ops != "a"])
-        pieces = order[(order >= last_reset[keys]) & (ops != "e")]
+        last_reset = np.zeros(self._keys.max() + 1, int)
+        np.maximum.at(last_reset, keys[ops == "r"], order[ops == "r"])
+        pieces = order[(order >= last_reset[keys]) & ~np.isin(keys, keys[ops == "e"])]
         present, rows = np.unique(keys[pieces], return_inverse=True)
         shape = (len(present), self._pieces.shape[0])
         summing = sparse.csr_array((np.ones(len(pieces)), (rows, pieces)), shape=shape)

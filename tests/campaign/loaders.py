@@ -53,19 +53,18 @@ class Loaders(Operator):
             self._run(site, export, on_progress=die, **options)
 
     def _overlap(self, site: str) -> None:
-        """One export lands within another of the same users, which is then run again to win."""
+        """One export lands within another of the same users, which commits later, and so wins."""
         keys = _new_keys()
         first, second = (self._export_of(site, keys, 2) for _ in range(2))
         self._die(site, first)
         self._run(site, first, on_progress=_once(partial(self._run, site, second)))
-        self._run(site, first)
         self._rows[site] |= first[1]
         self._night()
 
     def _addition(self, site: str) -> None:
         """Its loader dies, and then two run at once."""
         export = self._export(site, NIGHT_ROWS, NIGHT_ROWS, 2)
-        options = {"op": "add", "load_id": self._chance.choice([None, secrets.token_hex(8)])}
+        options = {"op": "add", "load_id": secrets.token_hex(8)}
         self._die(site, export, **options)
         with ThreadPoolExecutor(2) as pool:
             list(pool.map(lambda _: self._run(site, export, **options), range(2)))
@@ -95,17 +94,19 @@ class Loaders(Operator):
         self._night()
 
     def _full_load(self, site: str) -> None:
-        """It dies, and so does an earlier load of users that it lacks. Both are run again."""
+        """It dies. It drops a load from before it began, but not one that commits meanwhile."""
         keys = _new_keys() if self._window else sorted({key for key, _ in self._rows[site]})[10:]
-        stray, full = (self._export_of(site, each, FULL_DAYS_BACK) for each in (_new_keys(), keys))
+        earlier, later, full = (
+            self._export_of(site, each, FULL_DAYS_BACK) for each in (_new_keys(), _new_keys(), keys)
+        )
         names = secrets.token_hex(8), secrets.token_hex(8)
-        self._die(site, stray, load_id=names[0])
+        self._run(site, earlier)
+        self._die(site, later, load_id=names[0])
         self._die(site, full, load_id=names[1], full=True)
-        with suppress(Conflict):
-            self._run(site, stray, load_id=names[0])
+        self._run(site, later, load_id=names[0])
         self._run(site, full, load_id=names[1], full=True)
         others = {at: row for at, row in self._rows[site].items() if at[1] != _day(full[1])}
-        self._rows[site] = others | full[1]
+        self._rows[site] = others | later[1] | full[1]
         self._night()
 
 
@@ -118,7 +119,7 @@ def _day(rows: Rows) -> date | None:
 
 
 def _once(action: Callable[[], None]) -> Callable[[str, float], None]:
-    """Does it when a loader has saved a batch."""
+    """Does it when a loader has staged a batch."""
     left = [action]
 
     def on_progress(stage: str, _share: float) -> None:

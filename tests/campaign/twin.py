@@ -4,9 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-import numpy as np
 from msgspec.structs import replace
-from scipy import sparse
 
 from farspan import Client
 from farspan.client.operator import OperatorClient
@@ -15,7 +13,7 @@ from farspan.sim.federation import Federation
 from farspan.specs import ModelSpec
 from farspan.versions.api import Manifest
 from tests.campaign.admin import agree
-from tests.campaign.data import COLUMNS, KEYS, Rows
+from tests.campaign.data import COLUMNS
 from tests.campaign.facts import Facts
 from tests.campaign.patience import HEAL_S, insist
 from tests.campaign.record import Change, Twin, digest_of
@@ -87,10 +85,8 @@ def _repeat(
             continue
         with facts.record.during(Twin(model=of, version=version)) as twin:
             for site, rows in facts.snapshot(manifest).items():
-                absent = np.setdiff1d(np.arange(KEYS), rows.keys)
-                erasure = Rows("erase", absent, sparse.csr_array((len(absent), COLUMNS)))
-                for change in (each for each in (rows, erasure) if len(each.keys)):
-                    clients[site].rows.put(name, f"{change.op}{version}", change.batch(site))
+                whole = f"all{version}"
+                clients[site].rows.put(name, whole, rows.batch(site), full_from=whole)
             while numbers[name] < version - 1:  # a warm job's bits depend on its parent's number
                 skipped = home.jobs.submit(JobRequest(model=name, wait_for_seal="never"))
                 numbers[name] = home.jobs.cancel(skipped.job).version

@@ -2,7 +2,7 @@
 
 import asyncio
 import threading
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime, timedelta
 from itertools import count
 
@@ -140,11 +140,17 @@ class Site:
 
 
 class Gate:
-    """Stands before each batch that a loader stages, and before its commit."""
+    """Stands at a loader's steps: once it has "begun", before each batch, and before "commit"."""
 
     def __init__(self, monkeypatch):
         self.sent, self._waiting, self._dead = [], {}, False
-        stage, commit = RowsClient.stage_batch, RowsClient.commit_load
+        begin, stage = RowsClient.begin_load, RowsClient.stage_batch
+        commit = RowsClient.commit_load
+
+        def begin_load(*arguments, **options):
+            load = begin(*arguments, **options)
+            self._reach("begun")
+            return load
 
         def stage_batch(client, dataset, load, number, batch):
             self._reach(number)
@@ -155,18 +161,27 @@ class Gate:
             self._reach("commit")
             return commit(*arguments)
 
-        monkeypatch.setattr(RowsClient, "stage_batch", stage_batch)
-        monkeypatch.setattr(RowsClient, "commit_load", commit_load)
+        for step in begin_load, stage_batch, commit_load:
+            monkeypatch.setattr(RowsClient, step.__name__, step)
 
     def before(self, step, action):
-        """Do something once, just before the batch of that number, or before "commit"."""
+        """Do something once, at the batch of that number or at the step of that name."""
         self._waiting[step] = action
 
-    def die_before(self, step, load, *arguments, **options):
+    def clear(self):
+        self.sent, self._waiting, self._dead = [], {}, False
+
+    def run_until(self, step, load, *arguments, **options):
+        """Let a loader die if it reaches the step. Then this returns None."""
         self.before(step, lambda: setattr(self, "_dead", True))
-        with pytest.raises(Died):
-            load(*arguments, **options)
-        self._dead, self.sent = False, []
+        try:
+            with suppress(Died):
+                return load(*arguments, **options)
+        finally:
+            self.clear()
+
+    def die_before(self, step, load, *arguments, **options):
+        assert not self.run_until(step, load, *arguments, **options)
 
     def _reach(self, step):
         if action := self._waiting.pop(step, None):

@@ -1,4 +1,4 @@
-"""`farspan ingest` against a real site."""
+"""`farspan ingest` and `farspan rows` against a real site."""
 
 import json
 
@@ -7,7 +7,7 @@ import pytest
 from farspan.cli import main
 from farspan.client.loading import ingest
 from farspan.client.rows import RowsClient
-from farspan.errors import Conflict, Unavailable
+from farspan.errors import Unavailable
 from farspan.inputs import staging
 from farspan.sim.federation import Federation
 from tests.inputs.support import write
@@ -34,10 +34,16 @@ def holdings(federation, dataset):
     return RowsClient(federation.connect("a")).holdings(dataset)
 
 
-def run(capsys, *arguments):
+def command(capsys, *words):
+    """Its exit code, and what it prints on each stream."""
     with pytest.raises(SystemExit) as ending:
-        main(["ingest", "--json", *map(str, arguments)])
-    return ending.value.code, json.loads(capsys.readouterr().out)
+        main(list(map(str, words)))
+    return ending.value.code, *capsys.readouterr()
+
+
+def run(capsys, *arguments):
+    code, out, _ = command(capsys, "ingest", "--json", *arguments)
+    return code, json.loads(out)
 
 
 def test_a_rerun_after_a_crash_loads_nothing_twice(federation, dataset, tmp_path, capsys):
@@ -47,11 +53,12 @@ def test_a_rerun_after_a_crash_loads_nothing_twice(federation, dataset, tmp_path
 
     path = write(tmp_path, "a.csv", LINES)
     with pytest.raises(Unavailable):
-        ingest(federation.connect("a"), dataset, path, op="add", on_progress=crash)
-    saved = holdings(federation, dataset).batches
-    code, loaded = run(capsys, dataset, path, "--op", "add", "--seal", "monday")
+        ingest(federation.connect("a"), dataset, path, op="add", load_id="x", on_progress=crash)
+    assert not holdings(federation, dataset).batches
+    assert "not yet" in command(capsys, "rows", "loads", dataset)[1]
+    code, loaded = run(capsys, dataset, path, "--op", "add", "--id", "x", "--seal", "monday")
     assert (code, loaded["rows"], loaded["entries"]) == (0, 500, 1000)
-    assert 0 < saved == loaded["batches_found"] < loaded["batches"]
+    assert 0 < loaded["batches_found"] <= loaded["batches"]
     after = holdings(federation, dataset)
     assert (after.batches, [seal.label for seal in after.seals]) == (loaded["batches"], ["monday"])
 
@@ -63,43 +70,6 @@ def test_a_bad_last_line_saves_and_seals_nothing(federation, dataset, tmp_path, 
     assert "a.csv, line 1002: the item 'c' is not in" in failure["message"]
     after = holdings(federation, dataset)
     assert (after.batches, after.seals) == (0, [])
-
-
-def test_rows_are_replaced_again_only_after_another_load(federation, dataset, tmp_path):
-    def found(text):
-        return ingest(
-            federation.connect("a"), dataset, write(tmp_path, "a.csv", text)
-        ).batches_found
-
-    old, new = "user,item\nu,a\n", "user,item\nu,b\n"
-    assert [found(text) for text in (old, old, new, old, old)] == [0, 1, 0, 0, 1]
-
-
-def test_a_chosen_id_names_one_content(federation, dataset, tmp_path):
-    def add(text, load_id):
-        path = write(tmp_path, "a.csv", f"user,item\n{text}\n")
-        return ingest(federation.connect("a"), dataset, path, op="add", load_id=load_id)
-
-    assert [add("u,a", night).batches_found for night in ("mon", "mon", "tue")] == [0, 1, 0]
-    with pytest.raises(Conflict):
-        add("u,b", "tue")
-
-
-def test_an_interrupted_replacement_starts_over_after_another_load(federation, dataset, tmp_path):
-    def crash(stage, share):
-        if stage == "saving" and share > 0.3:
-            raise Unavailable("the loader died")
-
-    def load(text, **options):
-        return ingest(federation.connect("a"), dataset, write(tmp_path, "a.csv", text), **options)
-
-    for other, resumed in ((None, True), (LINES.replace(",b", ",a"), False)):
-        load("user,item\nsomeone,a\n", load_id=f"before-{resumed}")
-        with pytest.raises(Unavailable):
-            load(LINES, on_progress=crash)
-        if other:
-            load(other)
-        assert (load(LINES).batches_found > 0) == resumed
 
 
 def test_the_reading_is_printed_and_returned(dataset, tmp_path, capsys):
@@ -122,3 +92,36 @@ def test_a_bad_load_adds_no_items(federation, dataset, tmp_path, capsys):
     path = write(tmp_path, "a.csv", "user,item,value\nu,c,1\nu,a,nan\n")
     assert run(capsys, dataset, path, "--unknown-items", "add")[0] == 2
     assert RowsClient(federation.connect("a")).catalogue(dataset) == ["a", "b"]
+
+
+def test_an_erasure_says_how_many_of_its_keys_had_rows(dataset, tmp_path, capsys):
+    run(capsys, dataset, write(tmp_path, "a.csv", LINES))
+    _, out, _ = command(capsys, "rows", "erase", dataset, "u1", "u2", "U3", "--json")
+    assert (json.loads(out)["rows"], json.loads(out)["found"]) == (3, 2)
+    code, _, err = command(capsys, "rows", "erase", dataset, "mistyped")
+    assert code == 0 and "none of the keys had a row at site a" in err
+
+
+def test_an_erasure_can_cover_every_dataset(federation, dataset, tmp_path, capsys):
+    RowsClient(federation.connect("a")).create_dataset("second", items=["a"])
+    for name in dataset, "second":
+        run(capsys, name, write(tmp_path, "a.csv", "user,item\nann,a\nbo,a\n"))
+    code, _, err = command(capsys, "rows", "erase", "second", "ann", "--all-datasets")
+    assert code == 2 and "'second' is a dataset" in err
+    _, out, _ = command(capsys, "rows", "erase", "--all-datasets", "ann", "--json")
+    assert {name for name, each in json.loads(out).items() if each["found"]} == {dataset, "second"}
+    assert run(capsys, "second", tmp_path / "a.csv")[1]["erased_rows"] == 1
+
+
+def test_a_user_comes_back_only_from_the_day_of_a_readmission(dataset, tmp_path, capsys):
+    def left_out(day):
+        return run(capsys, dataset, write(tmp_path, "a.csv", LINES), "--as-of", day)[1][
+            "erased_rows"
+        ]
+
+    command(capsys, "rows", "erase", dataset, "u1")
+    assert left_out("2020-01-01") == 1
+    assert command(capsys, "rows", "readmit", dataset, "u1", "--from", "tomorrow")[0] == 2
+    _, out, _ = command(capsys, "rows", "readmit", dataset, "u1", "u2", "--from", "2020-01-03")
+    assert "readmitted 1 of 2 keys" in out
+    assert [left_out("2020-01-02"), left_out("2020-01-03")] == [1, 0]

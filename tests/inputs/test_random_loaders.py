@@ -1,125 +1,154 @@
-"""Random loaders that die, run again and cut into each other, against a plain list of batches."""
+"""The loader and a site against plain dictionaries, under random commands and crashes.
 
+For more seeds, set FARSPAN_SEEDS to a range such as 100:200.
+"""
+
+import os
 import random
-from contextlib import suppress
-from datetime import timedelta
-from itertools import dropwhile, takewhile
-from typing import NamedTuple
+from collections import Counter
+from dataclasses import asdict, replace
 
 import pytest
 
-from farspan.client.rows import RowsClient
-from farspan.errors import Conflict, Unavailable
+from farspan.errors import Conflict
 from farspan.rows.batch import Batch
-from tests.inputs.test_overlaps import (
-    USERS,
-    declare,
-    few_receipts,
-    one_sender,
-    with_and_without_days,
-)
-from tests.inputs.test_reruns import TODAY, at_a_site
-from tests.rows.support import expected_rows, snapshot
+from tests.inputs.books import Books, Refusal, Run
+from tests.inputs.site import USERS, ago, with_and_without_days
+from tests.rows.support import healed
 
-# ruff: noqa: F401, F811
+SEEDS = range(*map(int, os.environ.get("FARSPAN_SEEDS", "0:3").split(":")))
+STEPS, DAYS = 70, 4
+FEW = USERS[:12]  # whom erasures and readmissions name, so that they meet
+ODDS = {
+    "load": 8,
+    "rerun": 4,
+    "correct": 5,
+    "put": 1,
+    "erase": 3,
+    "readmit": 3,
+    "crash": 1,
+    "fold": 1,
+}
 
 
-class Saved(NamedTuple):
-    run: dict
-    load_id: str
-    batch_id: str
-    batch: Batch
+class Operator:
+    """Takes random steps, also in the middle of a load, and holds each answer to the books."""
 
-
-class Loaders:
-    def __init__(self, site, seed, day, monkeypatch):
-        self.site, self.chance, self.day = site, random.Random(seed), day
-        self.runs, self.running = [], []
-        self.saved, self.counting = [], []  # all batches, and those that no load has ended
-        put = RowsClient.put
-
-        def gated(client, dataset, batch_id, batch, **options):
-            run = self.running[-1]
-            if len(self.running) == 1 and self.chance.random() < 0.4:
-                self.step()
-            if run["dead"] or self.chance.random() < 0.1:
-                run["dead"] = True
-                raise Unavailable("the loader died")
-            receipt = put(client, dataset, batch_id, batch, **options)
-            self.take(run, batch_id, batch, options.get("full_from"))
-            return receipt
-
-        monkeypatch.setattr(RowsClient, "put", gated)
+    def __init__(self, site, gate, seed, window):
+        self.site, self.gate, self.window = site, gate, window
+        self.chance, self.books, self.runs = random.Random(seed), Books(), []
+        self.loading, self.tally = False, Counter()
 
     def step(self):
-        idle = [run for run in self.runs[-4:] if run not in self.running]
-        if not idle or self.chance.random() < 0.6:
-            self.runs.append(run := self.new_run())
-        else:
-            run = self.chance.choice(idle)
-        self.running.append(run)
-        run["dead"] = False
-        with suppress(Conflict, Unavailable):
-            loaded = self.site.load(run["lines"], **run["options"])
-            if loaded.corrected:
-                self.end_exports_before(run, loaded.load_id)
-        self.running.pop()
+        (step,) = self.chance.choices(list(ODDS), list(ODDS.values()))
+        getattr(self, step)()
+        rows = self.books.rows().items()
+        self.site.check([(user, item, value) for user, row in rows for item, value in row.items()])
 
-    def new_run(self):
-        chance, number = self.chance, len(self.runs)
-        options = {"load_id": f"load{number}", "day": self.day}
-        kind = chance.choice(["replace", "add", "full", "correct", "correct"])
-        earlier = [run for run in self.runs[-2:] if "op" not in run["options"]]
-        if kind == "correct" and earlier:
-            options = chance.choice(earlier)["options"] | {"correct": True}
-        elif kind == "add":
-            options["op"] = "add"
-        else:
-            as_of = None if self.day else TODAY - timedelta(20 - number // 2 + chance.randrange(3))
-            options |= {"full": kind == "full", "as_of": as_of}
-        lines = [(user, chance.choice("abc"), number + 1) for user in chance.sample(USERS, 90)]
-        return {"lines": lines, "options": options}
+    def load(self):
+        chance, load_id = self.chance, f"load{len(self.runs)}"
+        kind = chance.choice(["replace", "replace", "unnamed", "add", "add", "full"])
+        run = Run(self._lines(), None if kind == "unnamed" else load_id, full=kind == "full")
+        self._run(replace(run, op="add" if kind == "add" else "replace", **self._date()))
 
-    def take(self, run, batch_id, batch, full_from):
-        load_id, options = batch_id.rpartition(":")[0], run["options"]
-        if full_from:
-            ended = self.before(load_id)
-            assert options.get("full") or all(same_name(run, each.run) for each in ended)
-            del self.counting[: len(ended)]
-            return
-        if as_of := options.get("as_of"):
-            assert all((each.run["options"].get("as_of") or as_of) <= as_of for each in self.saved)
-        if any(same_name(run, each.run) and each.load_id != load_id for each in self.saved):
-            since = dropwhile(lambda each: not same_name(run, each.run), self.counting)
-            assert all(same_name(run, each.run) for each in since)
-        assert batch_id not in [each.batch_id for each in self.saved]
-        self.saved.append(Saved(run, load_id, batch_id, batch))
-        self.counting.append(self.saved[-1])
+    def rerun(self):
+        if self.runs:
+            self._run(self.chance.choice(self.runs[-5:]))
 
-    def before(self, load_id):
-        """The batches that still count, and are older than a load."""
-        older = list(takewhile(lambda each: each.load_id != load_id, self.saved))
-        return [each for each in self.counting if any(each is other for other in older)]
+    def correct(self):
+        if named := [run for run in self.runs[-2:] if run.load_id]:
+            earlier, correct = self.chance.choice(named), self.chance.random() < 0.9
+            self._run(replace(earlier, lines=self._lines(), correct=correct))
 
-    def end_exports_before(self, run, load_id):
-        older = self.before(load_id)
-        self.counting[: len(older)] = [each for each in older if not same_name(run, each.run)]
+    def put(self):
+        """A program's batch, which commits by itself."""
+        user, op = self.chance.choice(FEW), self.chance.choice(["replace", "add"])
+        dated = self._date() if self.window else {}
+        batch_id, batch = f"event{self.tally['put']}", Batch([user], [0, 1], [0], [1000], op)
+        self.site.client.put("d", batch_id, batch, **dated)
+        self.books.commit(self.books.begin(Run(((user, "a", 1000),), op=op, **dated)))
+        self.tally["put"] += 1
 
+    def erase(self):
+        users, within_s = self.chance.sample(FEW, 2), self.chance.choice([0, 3600])
+        assert self.site.client.erase("d", users, within_s).found == self.books.erase(users)
 
-def same_name(run, other):
-    return run["options"]["load_id"] == other["options"]["load_id"]
+    def readmit(self):
+        users, day = self.chance.sample(FEW, 4), ago(self.chance.randrange(DAYS))
+        self.site.client.readmit("d", users, day)
+        self.books.readmit(users, day)
+
+    def crash(self):
+        """Of one node, which may lose its disk, or of all."""
+        nodes, wipe = self.site.nodes, self.chance.random() < 0.3
+        lost = self.chance.sample(nodes.nodes, 1 if wipe else self.chance.choice([1, 3]))
+        self.site.call(healed(nodes))
+        self.site.call(nodes.restart(*lost, wipe=wipe))
+
+    def fold(self):
+        self.site.fold_history()
+
+    def _lines(self):
+        users = {*self.chance.sample(USERS, 60), *self.chance.sample(FEW, 6)}
+        value = len(self.runs) + 1
+        return tuple((user, self.chance.choice("abc"), value) for user in sorted(users))
+
+    def _date(self):
+        if self.window:
+            return {"day": ago(self.chance.randrange(DAYS))}
+        days_ago = max(0, DAYS - len(self.runs) // 8 - self.chance.randrange(2))
+        return {"as_of": self.chance.choice([None, ago(days_ago), ago(days_ago)])}
+
+    def _run(self, run):
+        self.runs.append(run)
+        options = asdict(run) | {"lines": self.chance.sample(run.lines, len(run.lines))}
+        if saved := self.books.saved(run):
+            loaded = self.site.load(**options)
+            assert (loaded.rows, loaded.batches_found) == (saved.rows, loaded.batches)
+        self.tally["repeated" if saved else self._outcome(run, options)] += 1
+
+    def _outcome(self, run, options):
+        books, begun = self.books, []
+        early = books.refusal(run)
+        self.gate.before("begun", lambda: begun.append(books.begin(run)))
+        try:
+            loaded = self._eventfully(options)
+        except Conflict:
+            late = begun and (books.refusal(run) or not books.is_open(begun[0]))
+            assert late or (early and not begun), "nothing spoke against the load"
+            return "refused"
+        assert early != Refusal.ALWAYS
+        if not loaded:
+            return "died"
+        (load,) = begun
+        if not load.write:  # else another run has committed it meanwhile
+            assert books.is_open(load) and books.refusal(run) != Refusal.ALWAYS
+            assert loaded.corrected == bool(books.newest(run.load_id))
+            books.commit(load)
+        rows = load.write.rows
+        assert (loaded.rows, loaded.erased_rows) == (rows, len(run.users) - rows)
+        return "corrected" if loaded.corrected else "resumed" if loaded.batches_found else "loaded"
+
+    def _eventfully(self, options):
+        """The loader may die, which gives None, and another step may come between two of its."""
+        event, place = self.chance.random(), self.chance.choice([0, 1, 2, "commit"])
+        within_another, self.loading = self.loading, True
+        try:
+            if event < 0.25:
+                return self.gate.run_until(place, self.site.load, **options)
+            if event < 0.65 and not within_another:
+                self.gate.before(place, self.step)
+            return self.site.load(**options)
+        finally:
+            self.loading = within_another
+            self.gate.clear()
 
 
 @with_and_without_days
-@pytest.mark.parametrize("seed", range(2))
-def test_random_loaders_leave_just_their_acknowledged_rows(
-    at_a_site, monkeypatch, few_receipts, seed, day
-):
-    @at_a_site
-    def story(site):
-        declare(site, day)
-        loaders = Loaders(site, seed, day, monkeypatch)
-        for _ in range(30):
-            loaders.step()
-            found = site.call(snapshot(site.service, site.cut()))
-            assert found == expected_rows([each.batch for each in loaders.counting])
+@pytest.mark.parametrize("seed", SEEDS)
+def test_every_cut_has_just_the_rows_of_the_books(site, gate, seed, day):
+    site.declare(day)
+    operator = Operator(site, gate, seed, window=bool(day))
+    for _ in range(STEPS):
+        operator.step()
+    assert operator.tally["loaded"] > 5, operator.tally

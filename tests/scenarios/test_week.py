@@ -7,6 +7,7 @@ import csv
 import gzip
 import json
 from collections import Counter
+from datetime import UTC, datetime
 
 import numpy as np
 import pyarrow as pa
@@ -80,12 +81,12 @@ class Shop:
         assert self.loaders[site](*command)["rows"] == len(users)
         return command
 
-    def add_a_day(self, night, sites=USERS):
+    def add_a_day(self, night, sites=USERS, *options):
         """Returning users and new ones. Returns each site's command."""
         commands = {}
         for site in sites:
             users = [*self.some_users(site, USERS[site] // 4), *(f"{night}-{i}" for i in range(20))]
-            commands[site] = self.load(site, users, "add", "--id", night, "--seal", night)
+            commands[site] = self.load(site, users, "add", "--id", night, "--seal", night, *options)
         return commands
 
     def erase(self, site, count, *options):
@@ -187,13 +188,15 @@ def test_seven_nights_each_match_exact_pca(federation, tmp_path):
     shop.erase("in", 1)
     refresh("fri")
 
-    # Saturday: erased users come back with nothing of their past. The other sites are quiet.
-    shop.load("eu", erased[:25], "add")
+    # Saturday: readmitted users come back with nothing of their past. The other sites are quiet.
+    today = datetime.now(UTC).date()
+    shop.loaders["eu"]("rows", "readmit", "plays", *erased[:25], "--from", today)
+    shop.load("eu", erased[:25], "add", "--id", "sat", "--as-of", today)
     refresh("sat", "--cold")
 
     # Sunday: all of it at once.
     shop.loaders[OWNER]("dataset", "extend", "plays", "--items", shop.stock(150))
-    shop.add_a_day("sun")
+    shop.add_a_day("sun", USERS, "--as-of", today)
     shop.load("us", shop.some_users("us", 30), "replace")
     shop.erase("in", 12)
     refresh("sun", "--seal", "sun", "--warm")

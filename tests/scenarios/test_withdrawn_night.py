@@ -3,9 +3,8 @@
 import pytest
 
 from farspan import Client
-from farspan.errors import Unavailable
 from farspan.inputs import staging
-from tests.inputs.test_grown import OLD, crash, table
+from tests.inputs.site import USERS, Died, table
 from tests.scenarios.nights import SCRIPT, Nights
 
 
@@ -20,12 +19,17 @@ def test_an_export_without_files_takes_the_place_of_the_first(tmp_path):
         assert "takes the place" in nights.run("amsterdam", SCRIPT, "plain", tmp_path, "monday")
 
 
-def test_a_missing_folder_does_not_seal_half_of_a_night(tmp_path, monkeypatch):
+def test_a_missing_folder_does_not_seal_a_night_whose_loader_died(tmp_path, monkeypatch):
+    def crash(stage, share):
+        if stage == "saving":
+            raise Died
+
     monkeypatch.setattr(staging, "BATCH_BYTES", 1500)
     with Nights(tmp_path, window_days=2).running("open", "none") as nights:
         nights.farspan("amsterdam", "dataset", "create", "plain", "--columns", 4)
         profile = nights.environment("amsterdam", "loader")["FARSPAN_PROFILE"]
-        with Client(profile) as client, pytest.raises(Unavailable):
-            client.ingest("plain", table(OLD), load_id="monday", seal="monday", on_progress=crash)
+        with Client(profile) as client, pytest.raises(Died):
+            lines = table([(user, 0, 1) for user in USERS])
+            client.ingest("plain", lines, load_id="monday", seal="monday", on_progress=crash)
         nights.run("amsterdam", SCRIPT, "plain", tmp_path, "monday", code=2)
         assert "sealed" in nights.run("amsterdam", SCRIPT, "plain", tmp_path, "tuesday")

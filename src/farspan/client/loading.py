@@ -285,7 +285,9 @@ def _stage(
         batch = _as_stored(client, dataset, load, staged.columns, staged.batch(number))
         client.stage_batch(dataset, load, number, batch)
 
-    if load.missing and load.bounds != staged.bounds:
+    if not load.missing:
+        on_progress("saving", 1.0)
+    elif load.bounds != staged.bounds:
         staged.split_at(load.bounds)
     with Pool(SENDERS) as pool:
         for sent, _ in enumerate(pool.map(send, load.missing), 1):

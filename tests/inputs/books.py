@@ -1,0 +1,139 @@
+"""What a dataset should hold, by the rules of docs/loading.md, in plain lists and dictionaries."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+from datetime import date
+from enum import IntEnum
+
+
+class Refusal(IntEnum):
+    """Whether the site refuses a load. It may where the other rows are gone, or never came."""
+
+    NEVER = 0
+    MAYBE = 1
+    ALWAYS = 2
+
+
+@dataclass(frozen=True)
+class Run:
+    """One command line. `lines` are (user, item, value)."""
+
+    lines: tuple
+    load_id: str | None = None
+    op: str = "replace"
+    day: date | None = None
+    as_of: date | None = None
+    full: bool = False
+    correct: bool = False
+
+    @property
+    def users(self):
+        return {user for user, _, _ in self.lines}
+
+
+@dataclass
+class Write:
+    """A committed load."""
+
+    run: Run
+    lines: list  # that still count
+    rows: int  # when it committed
+
+
+@dataclass(eq=False)
+class Open:
+    run: Run
+    first: int  # the number of writes before it began
+    write: Write | None = None
+
+
+@dataclass
+class Books:
+    writes: list = field(default_factory=list)  # in the order of their commits
+    open: dict = field(default_factory=dict)  # by id, or else by run
+    bars: dict = field(default_factory=dict)  # by erased user, the first day that it may have
+
+    def rows(self):
+        """{user: {item: value}}."""
+        parts, rows = {}, {}
+        for write in self.writes:
+            for user, _, _ in write.lines if write.run.op == "replace" else ():
+                parts.pop((user, write.run.day), None)
+            for user, item, value in write.lines:
+                parts.setdefault((user, write.run.day), Counter())[item] += value
+        for (user, _), part in parts.items():
+            rows.setdefault(user, Counter()).update(part)
+        return rows
+
+    def erase(self, users):
+        """Returns how many had rows."""
+        found = len(self.rows().keys() & set(users))
+        for write in self.writes:
+            write.lines = [line for line in write.lines if line[0] not in users]
+        self.bars |= dict.fromkeys(users, date.max)
+        return found
+
+    def readmit(self, users, day):
+        self.bars |= dict.fromkeys(self.bars.keys() & set(users), day)
+
+    def newest(self, load_id):
+        return next(
+            (w for w in reversed(self.writes) if load_id and w.run.load_id == load_id), None
+        )
+
+    def saved(self, run):
+        """The write that makes this run a repeat."""
+        write = self.newest(run.load_id)
+        return write if write and write.run.lines == run.lines else None
+
+    def begin(self, run):
+        """Other lines under an open id take its place."""
+        key = run.load_id or run
+        if key not in self.open or self.open[key].run.lines != run.lines:
+            self.open[key] = Open(run, len(self.writes))
+        return self.open[key]
+
+    def is_open(self, load):
+        return load in self.open.values()
+
+    def commit(self, load):
+        run = load.run
+        if corrected := self.newest(run.load_id):
+            corrected.lines = []
+        for write in self.writes[: load.first] if run.full else ():
+            write.lines = [] if write.run.day == run.day else write.lines
+        day = run.day or run.as_of or date.min
+        lines = [line for line in run.lines if self.bars.get(line[0], date.min) <= day]
+        load.write = Write(run, lines, len({user for user, _, _ in lines}))
+        self.writes.append(load.write)
+        self.open = {
+            key: other
+            for key, other in self.open.items()
+            if other is not load and not (run.full and other.run.full and other.run.day == run.day)
+        }
+        return load.write
+
+    def refusal(self, run):
+        return max(self._taken(run), self._overtaken(run))
+
+    def _taken(self, run):
+        """An id's other lines need a correction, which must undo no other load."""
+        if not (corrected := self.newest(run.load_id)):
+            return Refusal.NEVER
+        if not run.correct:
+            return Refusal.ALWAYS
+        place = next(at for at, write in enumerate(self.writes) if write is corrected)
+        rivals = self.writes if run.day else self.writes[place:]
+        others = [w for w in rivals if w.run.day == run.day and w.run.load_id != run.load_id]
+        if corrected.lines and not run.full and any(write.lines for write in others):
+            return Refusal.ALWAYS
+        return Refusal.MAYBE if others else Refusal.NEVER
+
+    def _overtaken(self, run):
+        """An export must not replace a later one's rows."""
+        if not run.as_of or run.op == "add":
+            return Refusal.NEVER
+        later = [write for write in self.writes if (write.run.as_of or date.min) > run.as_of]
+        if any(write.lines and write.run.op == "replace" for write in later):
+            return Refusal.ALWAYS
+        return Refusal.MAYBE if later else Refusal.NEVER
