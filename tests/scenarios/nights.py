@@ -9,6 +9,7 @@ import argparse
 import csv
 import json
 import os
+import signal
 import subprocess
 import sys
 import tempfile
@@ -16,7 +17,7 @@ import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 from pathlib import Path
 
 import numpy as np
@@ -29,14 +30,29 @@ SCRIPT = Path(__file__).parents[2] / "examples" / "nightly.sh"
 GENRES, K = 7, 6
 USERS = {"amsterdam": 900, "boston": 500, "chennai": 300, "dakar": 400}
 SUBMITTERS = ("amsterdam", "boston")  # two, so that the nights outlast the retirement of one
+DYING_LOADER = """
+import os, signal, sys
+from farspan import Client
+from farspan.client import loading
+from farspan.inputs import staging
+
+def die(stage, share):
+    if stage == "saving" and share > 0.4:
+        os.kill(os.getpid(), signal.SIGKILL)
+
+staging.BATCH_BYTES, loading.SENDERS, (_, files, night) = 2000, 1, sys.argv
+options = {"day": night, "load_id": night, "seal": night, "unknown_items": "add"}
+Client().ingest("plays", files, on_progress=die, **options)
+"""
 
 
 class Books:
-    """What each site's users did on each day."""
+    """What each site's users did on each day. Erased users go on playing, and are in the files."""
 
     def __init__(self, seed):
         self.items = [f"track {number}" for number in range(600)]
         self.plays = defaultdict(lambda: defaultdict(Counter))  # by site and day, user, item
+        self.first_days = {}  # by site and erased user, the first day whose plays count
         self.random = np.random.default_rng(seed)
 
     def a_day(self, site, day, bot):
@@ -54,16 +70,21 @@ class Books:
     def erase(self, site):
         days = [plays for (at, _), plays in self.plays.items() if at == site]
         users = self.random.choice(sorted(days[-1]), 20, replace=False).tolist()
-        for plays in days:
-            for user in users:
-                plays.pop(user, None)
+        self.first_days |= {(site, user): date.max for user in users}
         return users
+
+    def readmit(self, site, day):
+        """Some of the erased users who play on that day."""
+        erased = [u for u in self.plays[site, day] if self.first_days.get((site, u)) == date.max]
+        self.first_days |= {(site, user): day for user in erased[::2]}
+        return erased[::2]
 
     def matrix(self, sites, first_day, catalogue):
         rows = defaultdict(Counter)
         for (site, day), plays in self.plays.items():
             for user in plays if site in sites and day >= first_day else ():
-                rows[site, user] += plays[user]
+                if day >= self.first_days.get((site, user), day):
+                    rows[site, user] += plays[user]
         column = {item: number for number, item in enumerate(catalogue)}
         x = np.zeros((len(rows), len(catalogue)))
         for dense, row in zip(x, rows.values(), strict=True):
@@ -77,6 +98,7 @@ class Nights:
         self.sites = ["amsterdam", "boston", "chennai"]
         self._days_ahead, self._version, self._as_loader = 0, None, False
         self._first_day = datetime.now(UTC).date()
+        self._since_backup = []  # what Chennai's operator would have to repeat
 
     def environment(self, site=None, role="admin"):
         sim = self.folder / "sim"
@@ -137,6 +159,7 @@ class Nights:
         if "retire" in events:
             self._retire_home()
         self._write_files(day, events)
+        self._look_after_chennai(day, events)
         self._as_loader = "loader" in events
         if "cut" in events:  # the far end loads first, so its new items need a relay to the owner
             self.farspan(None, "sim", "cut", self.sites[0], self.sites[-1])
@@ -149,6 +172,7 @@ class Nights:
             self._erase_during_job(day)
         else:
             self.everywhere(lambda site: self.script(site, day))
+        self._since_backup.append(self._replay(day))
         if "rerun" in events:
             self.everywhere(lambda site: self.script(site, day))
         if "cut" in events:
@@ -162,7 +186,43 @@ class Nights:
             self.script("chennai", day)
             self.script(self.sites[0], day)
             line = self._check(day, jobs + 1)
+        if "backup" in events:
+            self.farspan("chennai", "site", "backup", self.folder / "backups")
+            self._since_backup = []
         return line
+
+    def _look_after_chennai(self, day, events):
+        """Before the night's load, though its files are written."""
+        if "request" in events:
+            self._change_rows("erase", *self.books.erase("chennai"))
+        if "return" in events:
+            self._change_rows("readmit", *self.books.readmit("chennai", day), "--from", day)
+        if "restore" in events:
+            self._restore()
+        if "death" in events:
+            files = self.folder / "chennai" / str(day)
+            words = sys.executable, "-c", DYING_LOADER, files, day
+            self.run("chennai", *words, code=-signal.SIGKILL)
+            assert str(day) not in self.farspan("chennai", "dataset", "show", "plays")
+            assert "not yet" in self.farspan("chennai", "rows", "loads", "plays")
+
+    def _change_rows(self, verb, *words):
+        self._since_backup.append(["rows", verb, "plays", *words])
+        self.farspan("chennai", *self._since_backup[-1])
+
+    def _replay(self, day):
+        options = "--id", day, "--day", day, "--seal", day, "--unknown-items", "add", "--replay"
+        return ["ingest", "plays", self.folder / "chennai" / str(day), *options]
+
+    def _restore(self):
+        """Every disk is lost. The site takes no new load until all since its backup is repeated."""
+        self.farspan(None, "sim", "wipe", "chennai")
+        self.farspan("chennai", "site", "restore", self.folder / "backups")
+        for words in self._since_backup:
+            if words[0] == "ingest":
+                self.run("chennai", "farspan", *words[:-1], code=75)
+            self.farspan("chennai", *words)
+        self.farspan("chennai", "site", "resume", "--reloaded")
 
     def _set_clocks(self, day):
         """To noon after the day, when its files are loaded. So no night spans a midnight."""
@@ -204,8 +264,7 @@ class Nights:
         with ThreadPoolExecutor() as pool:
             early = [pool.submit(self.script, site, day) for site in self.sites if site != late]
             self.until(f"taste-{day}", early, lambda status: [*status["waiting_for"]] == [late])
-            erased = self.books.erase("chennai")
-            self.farspan("chennai", "rows", "erase", "plays", *erased, "--within-hours", 0)
+            self._change_rows("erase", *self.books.erase("chennai"), "--within-hours", 0)
             while "still on disk" in self.farspan("chennai", "rows", "erasures", "plays"):
                 assert not all(script.done() for script in early)
             self.script(late, day)
@@ -232,7 +291,7 @@ class Nights:
 
         assert (manifest["job"], sorted(manifest["cuts"])) == (job, self.sites)
         assert (manifest["parent"], manifest["warm"]) == (self._version, bool(self._version))
-        assert manifest["rows"] == x.shape[0], (manifest["rows"], x.shape)
+        assert (manifest["rows"], manifest["entries"]) == (x.shape[0], x.nnz)
         assert verdict.passes, f"{verdict}, with a cost of {cost}"
         self._version = manifest["version"]
         return f"{x.shape[0]} x {x.shape[1]}, {manifest['rounds']} rounds, {verdict}"
@@ -242,11 +301,13 @@ def schedule(nights, seed):
     """Each event comes on three nights in ten. A site is added, and then the home is retired."""
     random = np.random.default_rng(seed)
     plan = [[] for _ in range(nights)]
-    for event in ("quiet", "erasure", "bot", "items", "cut", "rerun", "loader"):
+    for event in ("quiet", "erasure", "bot", "items", "cut", "rerun", "loader", "death"):
         for night in random.choice(range(1, nights), -(-3 * nights // 10), replace=False):
             plan[night].append(event)
     for events in plan[1::3]:
         events += ["correction"] * ("erasure" not in events)
+    plan[nights // 2] += ["request", "backup"]
+    plan[min(nights - 1, nights // 2 + 2)] += ["return", "restore"]
     plan[nights // 3].append("add")
     plan[2 * nights // 3].append("retire")
     return plan
