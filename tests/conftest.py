@@ -5,6 +5,7 @@ import os
 import pytest
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # its spinning threads slow the others down
+os.environ.setdefault("FARSPAN_VALIDATE", "1")  # nodes check the rows' table after every entry
 
 # These take a minute or more, so they start first, in this order.
 LONGEST = """
@@ -15,6 +16,7 @@ LONGEST = """
     scenarios/test_nights scenarios/test_readers leak/test_keys kernels/test_products
     node/test_status scenarios/test_why node/test_deployment jobs/test_site_changes
     privacy/test_answers kernels/test_other_cpus algorithm/test_messages border/test_faults
+    scenarios/test_zones scenarios/test_third_copy rows/test_zones
 """.split()  # noqa: SIM905
 
 

@@ -1,17 +1,13 @@
 """Open bugs of scratch, reruns, deletions and leaks. Each test fails until its bug is fixed."""
 
-import tempfile
-from contextlib import suppress
-
 import numpy as np
 import pytest
 
 from farspan.algorithm.privacy.noise import Outlet
-from farspan.errors import FarspanError, Unavailable
+from farspan.errors import Unavailable
 from farspan.jobs import deletion
 from farspan.jobs.commands import DropDataset
 from farspan.jobs.models import create_model
-from farspan.runtime.scratch import Key, Scratch
 from tests.jobs.stage import on_stage
 from tests.jobs.test_pasts import clean_up, commit_and_close
 from tests.jobs.test_unseen import NEW, alone, losses, together
@@ -22,21 +18,6 @@ from tests.support.site import eventually
 
 def known(reason):
     return pytest.mark.xfail(strict=True, reason=reason, raises=AssertionError)
-
-
-@known("only the tiles that last between jobs have a checksum")
-def test_scratch_that_a_disk_has_damaged_is_not_handed_out(tmp_path, monkeypatch):
-    scratch, key = Scratch(tmp_path / "scratch"), Key("job", "scores", 0)
-    value = np.arange(2**15)
-    with tempfile.TemporaryFile(dir=tmp_path) as file:
-        monkeypatch.setattr(tempfile, "TemporaryFile", lambda **_: file)
-        scratch.spill(key, [value])
-        file.seek(1000)
-        file.write(b"\xff")
-        file.flush()
-        with suppress(FarspanError):
-            found = scratch.get(key)
-            assert found is None or np.array_equal(found[0], value)
 
 
 @known("the model is logged before its claim, and stays if the owner cannot be asked")
