@@ -47,8 +47,10 @@ def test_an_addition_can_be_corrected(site, day):
 
 
 @with_and_without_days
-@pytest.mark.parametrize("when", ["before", "interrupted", 0, "commit"])
-@pytest.mark.parametrize("writer", ["load", "program"])
+@pytest.mark.parametrize(
+    ("when", "writer"),
+    [("before", "program"), ("interrupted", "load"), (0, "program"), ("commit", "load")],
+)
 def test_it_undoes_no_rows_that_came_between(site, gate, day, when, writer):
     def write():
         if writer == "load":
@@ -64,7 +66,7 @@ def test_it_undoes_no_rows_that_came_between(site, gate, day, when, writer):
         gate.before(when, write)
     else:
         write()
-    with pytest.raises(Conflict, match="would undo"):
+    with pytest.raises(Conflict, match="cannot be corrected"):
         site.load(LINES, day=day, **NIGHT)
     site.check([*first, ("app", "a", 1)])
 

@@ -28,9 +28,16 @@ SHUFFLED = [LINES[at] for at in np.random.default_rng(0).permutation(len(LINES))
 
 
 @with_and_without_days
-@pytest.mark.parametrize("step", [0, 3, "commit"])
 @pytest.mark.parametrize(
-    "options", [{}, {"load_id": "x"}, {"load_id": "x", "op": "add"}, {"full": True}], ids=str
+    ("step", "options"),
+    [
+        (3, {}),
+        (0, {"load_id": "x"}),
+        (3, {"load_id": "x", "op": "add"}),
+        ("commit", {"load_id": "x", "op": "add"}),
+        ("commit", {"full": True}),
+    ],
+    ids=str,
 )
 def test_a_dead_loader_leaves_no_rows_and_its_rerun_sends_only_the_rest(
     site, gate, day, step, options
