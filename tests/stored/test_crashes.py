@@ -49,9 +49,10 @@ def test_loads_and_erasures_that_were_under_way_end_right(release, years, tmp_pa
             assert (model.mean_ * model.n_samples_).round().tolist() == sums
 
         def done(dataset):
-            return any(
-                e.done for e in client.rows.holdings(dataset).erasures if e.batch_id == "due"
-            )
+            due = [
+                e for e in client.rows.holdings(dataset).erasures if e.batch_id.startswith("due")
+            ]
+            return due and all(each.done for each in due)
 
         until(lambda: all(map(done, LOADS)), PATIENCE_S)
     stored = b"".join(path.read_bytes() for path in tmp_path.glob("data/east/*/rows/*"))
