@@ -23,6 +23,7 @@ MODULES = [
     "audit",
     "deploy",
     "sites",
+    "backups",
     "exposure",
     "credentials",
     "versions",
