@@ -9,7 +9,7 @@ from farspan.rows import losses
 from farspan.rows.api import BUCKETS, Load, LoadRequest, Receipt
 from farspan.rows.commands.base import Change, add_file, check_fresh, keep_newest
 from farspan.rows.commands.batches import Saved, When, enter, note_rows, seal
-from farspan.rows.legacy.upgrade import as_correction_of_half_done
+from farspan.rows.legacy.upgrade import as_correction_of_half_done, note_rerun
 from farspan.rows.state import Ledger, OpenLoad, Retirement, Staged, State
 from farspan.sitelog.table import Entry
 
@@ -96,6 +96,7 @@ class BeginLoad(Change):
         if new.load.ticket == self.ticket and not new.staged:
             state.abort(ledger, new.load.id)
         loads[new.load.id] = new
+        note_rerun(ledger, self.request.id, new.load.id)
         if len(loads) > MAX_OPEN_LOADS:
             state.abort(ledger, min(loads, key=lambda name: loads[name].touched_us))
 

@@ -177,3 +177,4 @@ class FormerLedger(FormerRemains, Struct, kw_only=True):
     mends: int = 0  # how often the day of an erasure was mended
     lifted: dict[str, list[int]] = {}  # by batch: the stamps of erasures that no longer bar it
     half_done: dict[str, str] = {}  # by id, the content of the loads that the upgrade interrupted
+    rerun_as: dict[str, str] = {}  # the ids of those, by the other ids that their reruns had

@@ -53,12 +53,21 @@ def as_correction_of_half_done(ledger: Ledger, request: LoadRequest) -> LoadRequ
 
     An addition is known by its lines alone, since it needed no id then.
     """
+    if request.id in ledger.rerun_as:
+        request = replace(request, id=ledger.rerun_as[request.id], seen_index=None)
     for load_id, content in ledger.half_done.items():
         load = ledger.committed.get(load_id)
         same = load and (load.content, load.op, load.day) == ("", request.op, request.day)
-        if same and content == request.content and (request.op == "add" or request.id == load_id):
+        unused = request.op == "add" and request.id not in ledger.committed
+        if same and content == request.content and (unused or request.id == load_id):
             return replace(request, id=load_id, correct=True, seen_index=None)
     return request
+
+
+def note_rerun(ledger: Ledger, given_id: str | None, load_id: str) -> None:
+    """So that running it once more under the id that it was given adds nothing."""
+    if given_id and given_id != load_id:
+        ledger.rerun_as[given_id] = load_id
 
 
 def id_for_repeat(ledger: Ledger, erasure: Receipt) -> str:
