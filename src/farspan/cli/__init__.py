@@ -27,6 +27,7 @@ MODULES = [
     "exposure",
     "credentials",
     "versions",
+    "scores",
     "models",
     "jobs",
     "status",

@@ -1,6 +1,7 @@
 """Converts what earlier releases kept of loads and erasures."""
 
 from collections import defaultdict
+from collections.abc import Mapping
 from datetime import date
 
 from msgspec.structs import asdict, replace
@@ -9,7 +10,7 @@ from farspan.rows.api import BUCKETS, Load, LoadRequest, Receipt
 from farspan.rows.commands.base import Change
 from farspan.rows.legacy import progress, takeover
 from farspan.rows.legacy import state as former
-from farspan.rows.legacy.state import Erased, FormerLedger, FormerRemains, load_name_of
+from farspan.rows.legacy.state import FormerLedger, FormerRemains, load_name_of
 from farspan.rows.state import Bar, Ledger, Retirement, State, Writers
 from farspan.sitelog.table import Entry
 
@@ -23,8 +24,7 @@ class Upgrade(Change):
         for ledger in state.ledgers.values():
             _convert(state, ledger)
         for name, kept in state.remains.items():
-            bars = [_bar(each, each.batch_id) for each in kept.erased]
-            state.remains[name] = replace(kept, bars=bars, **asdict(FormerRemains()))
+            state.remains[name] = replace(kept, bars=bars_of(kept), **asdict(FormerRemains()))
         state.upgraded = True
 
 
@@ -79,9 +79,7 @@ def id_for_repeat(ledger: Ledger, erasure: Receipt) -> str:
 def _convert(state: State, ledger: Ledger) -> None:
     takeover.take_over(ledger)
     ids = {each.time_us: each.batch_id for each in ledger.receipts.values() if each.op == "erase"}
-    ledger.bars = [
-        _bar(e, e.batch_id or ids.get(e.first_us or e.time_us, "")) for e in ledger.erased
-    ]
+    ledger.bars = bars_of(ledger, ids)
     _record_unrecorded(ledger)
     names = {load.id: load.name or load.id for load in ledger.loads.values() if load.op != "erase"}
 
@@ -114,8 +112,10 @@ def _convert(state: State, ledger: Ledger) -> None:
     ledger.steps += 1  # a compaction that is under way lacks the fence of `newest`
 
 
-def _bar(erasure: Erased, batch_id: str) -> Bar:
-    return Bar(erasure.time_us, batch_id, "", erasure.marks)
+def bars_of(kept: FormerRemains, ids: Mapping[int, str] = {}) -> list[Bar]:
+    """`ids` are by stamp, for the erasures that did not keep their own."""
+    named = ((e, e.batch_id or ids.get(e.first_us or e.time_us, "")) for e in kept.erased)
+    return [Bar(each.time_us, name, "", each.marks) for each, name in named]
 
 
 def _record_unrecorded(ledger: Ledger) -> None:
