@@ -12,7 +12,7 @@ from farspan.rows.expiry import day_of
 from tests.campaign.data import DAY_ROWS
 from tests.campaign.facts import Facts
 from tests.campaign.nights import WINDOW_DAYS
-from tests.campaign.record import Content, DayPut, Exposure, Night, Renew, Rollback
+from tests.campaign.record import Content, DayPut, Exposure, Fault, Night, Renew, Rollback
 from tests.campaign.workload import NO_ROOM
 
 Findings = Iterator[str]
@@ -20,10 +20,20 @@ LEAST_USED_UP = 0.6  # of the limit; a cold job leaves a fifth to the nights, an
 
 
 def windows_are_whole(facts: Facts) -> Findings:
-    """Whatever the clocks did, a night has the true window, and every row loaded for it."""
+    """Whatever the clocks did, a night has the true window, and every row loaded for it.
+
+    An earlier day is refused, unless a fault may have left the site in doubt about the time.
+    """
+    calm_until_s = min((fault.start_s for fault in facts.record.of(Fault)), default=float("inf"))
     for put in facts.record.of(DayPut):
-        if put.error:
+        first_days = [
+            day_of(int((time_s + facts.setup.wall_offset_s) * 1e6)) - timedelta(WINDOW_DAYS)
+            for time_s in (put.start_s, put.end_s)
+        ]
+        if put.error and not (put.error == "BadInput" and put.day < first_days[1]):
             yield f"{put.site} did not take the batch of {put.day}: {put.message}"
+        if not put.error and put.day < first_days[0] and put.end_s < calm_until_s:
+            yield f"{put.site} took the batch of {put.day}, which no job would see"
     for night in facts.record.of(Night):
         if (manifest := facts.night_manifests.get(night.job)) is None:
             continue

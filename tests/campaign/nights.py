@@ -30,7 +30,7 @@ STEPS = ("next", "again", "corrected", "rolled back", "next", "made anew")
 
 
 class Nights:
-    """Constructing it declares the dataset, and loads its window and the two days before."""
+    """Constructing it declares the dataset, and sends its window and the two days before."""
 
     def __init__(self, workload: "Workload", record: Record) -> None:
         self._workload = workload

@@ -176,6 +176,8 @@ LIES: list[tuple[Callable, Callable[[Record], Event]]] = [
     (validators.errors_are_explicit, lambda r: replace(r.of(Put)[0], error="FarspanError")),
     (validators.heals, lambda r: Goal(what="a receipt", error="TimeoutError")),
     (validators.windows_are_whole, lambda r: replace(r.of(DayPut)[0], number=-1)),
+    (validators.windows_are_whole, lambda r: replace(r.of(DayPut)[0], error="BadInput")),
+    (validators.windows_are_whole, lambda r: replace(r.of(DayPut)[5], error=None)),
     (validators.windows_are_whole, _with_another_window),
     (validators.reruns_are_right, lambda r: replace(r.of(Night)[-1], kind="corrected")),
     (validators.reruns_are_right, lambda r: replace(r.of(Night)[-1], kind="again", k=99)),
