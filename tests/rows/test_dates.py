@@ -9,6 +9,7 @@ from farspan import failpoints
 from farspan.errors import BadInput, Conflict, Refused
 from farspan.rows.batch import Batch
 from farspan.sitelog import host as hosts
+from farspan.sitelog.clock import OtherSites
 from tests.rows.support import quick_service, run_load
 from tests.rows.test_retention import DAY_S, noon, one, set_day, today  # noqa: F401
 from tests.support.site import Cluster, eventually
@@ -88,6 +89,28 @@ def test_the_leaders_clock_does_not_move_the_window(at_a_site, days):
         assert (await run_load(site.rows, one("ann"), day=today() - timedelta(5))).committed
         with pytest.raises(BadInput, match="no job would see it"):
             await run_load(site.rows, one("ann"), day=today() - timedelta(6))
+
+    at_a_site(story, window_days=5)
+
+
+@pytest.mark.parametrize("others", ["agree", "differ", "are silent"])
+def test_after_a_leap_a_day_is_refused_only_if_the_other_sites_leapt_too(at_a_site, others):
+    async def story(site):
+        day, before_us = today(), failpoints.now_us()
+        await site.rows.host.clock.exact()
+        set_day(30)
+        time_us = {"agree": failpoints.now_us(), "differ": before_us, "are silent": 0}[others]
+
+        async def ask():
+            return OtherSites(time_us, time_us, time_us)
+
+        for host in site.site.hosts.values():
+            host.clock.ask_other_sites = ask
+        with pytest.raises(BadInput, match="no job would see it"):
+            await run_load(
+                site.rows, one("ann"), day=day - timedelta(0 if others == "agree" else 6)
+            )
+        assert others == "agree" or (await run_load(site.rows, one("ann"), day=day)).committed
 
     at_a_site(story, window_days=5)
 

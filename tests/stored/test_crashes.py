@@ -13,8 +13,8 @@ from tests.stored.crash import BATCH_BYTES, ERASURES, LOADS, SITES, USERS, lines
 from tests.stored.test_releases import PATIENCE_S, YEAR_S, files
 from tests.support.waiting import until
 
-# They recorded neither erased keys nor a load's lines. So their erasures are to be repeated after an
-# upgrade, and their unfinished loads to be corrected.
+# They recorded neither erased keys nor a load's lines. So their erasures are to be repeated after
+# an upgrade, and their unfinished loads to be corrected.
 FIRST = ("fb59941", "040411f")
 
 

@@ -27,7 +27,7 @@ class Batches:
     ) -> Receipt:
         """Store and commit rows, which have been checked against the dataset."""
         store, intake, name = self._store, self._intake, dataset.name
-        today, _ = await intake.today(day)
+        today, _ = await intake.today.for_load(name, day)
         sifter, stored = Sifter(store, batch, day or as_of), None
         for _ in range(ATTEMPTS):
             if receipt := await self.repeated(dataset, batch_id, batch, day, as_of, full_from):

@@ -2,28 +2,27 @@
 
 import asyncio
 from contextlib import suppress
-from datetime import date, timedelta
+from datetime import date
 from typing import NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from farspan.errors import BadInput, NotReady, Unavailable
+from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows import erasures, pages, segment
 from farspan.rows.api import BUCKETS, Dataset, Receipt
 from farspan.rows.batch import MAX_BATCH_BYTES, WAITING, Batch
 from farspan.rows.commands import Command
 from farspan.rows.commands.batches import Saved, When
-from farspan.rows.expiry import day_of
 from farspan.rows.resending import take_again
 from farspan.rows.state import FOREVER_US, Bar
 from farspan.rows.store import Store
+from farspan.rows.today import Today
 from farspan.sitelog.clock import DATING_US
 from farspan.specs import MAX_COLUMNS
 
 BATCHES_IN_MEMORY_BUDGET = 8  # a batch needs up to four times its size while it is stored
-LARGEST_LAG_DAYS = 366  # that a site's clocks are believed to have
 ROW_IN_MEMORY_BUDGET = 4  # for one very long row
 ATTEMPTS = 100  # at an entry, each after an erasure or a readmission has come between
 
@@ -66,6 +65,7 @@ class Intake:
     def __init__(self, store: Store) -> None:
         self._store = store
         self._host = host = store.host
+        self.today = Today(store)
         batches = host.config.memory_bytes // (BATCHES_IN_MEMORY_BUDGET * MAX_BATCH_BYTES)
         self._room = asyncio.Semaphore(max(2, min(batches, 2 * host.config.threads + 2)))
 
@@ -89,17 +89,6 @@ class Intake:
                 await host.io(batch.check_width, ledger.dataset.columns, awaited * waiting)
         ledger.dataset.check_day(day, batch.op)
         return ledger.dataset
-
-    async def today(self, day: date | None = None) -> tuple[date, date]:
-        """The earliest and the latest that it can be. A load's `day` must not lie ahead of that."""
-        now = await self._host.clock.exact(DATING_US)
-        today, site = day_of(now.most_us), self._host.config.site
-        if day and day > today + timedelta(1):  # it is tomorrow in some time zones
-            cause = f"the load's day is {day}, but today is {today} (UTC)"
-            if day > today + timedelta(LARGEST_LAG_DAYS):
-                raise BadInput(cause)
-            raise NotReady(f"{cause} by the clocks of site {site}; are they behind?")
-        return day_of(now.least_us), today
 
     async def when(self) -> When:
         """Of a change that is about to be proposed."""

@@ -31,7 +31,7 @@ class Loads:
     async def begin(
         self, dataset: str, request: LoadRequest, generation: int | None, trial: bool
     ) -> Load:
-        today = await self._intake.today(request.day)
+        today = await self._intake.today.for_load(dataset, request.day)
         begin = BeginLoad(dataset, generation, request, secrets.token_hex(8), today, trial)
         load = await self._store.table.propose(begin, Load)
         return replace(load, missing=self._lost(dataset, load)) if load.committed else load

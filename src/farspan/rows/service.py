@@ -64,6 +64,8 @@ class RowService:
         self.catalogues = Catalogues(store)
         self.check_wanted: Callable[[Dataset], None] = lambda dataset: None
         """Raises while rows that are loaded into the dataset would be dropped."""
+        self.open_loss: Callable[[], bool] = lambda: False
+        """Whether the site has lost changes, as in a restore, and that is not settled yet."""
         self._shards = Shards(store)
         self._upgrader = Upgrader(store, self._shards, timing)
         self._intake = Intake(store)
@@ -206,7 +208,7 @@ class RowService:
     async def expire(self, dataset: str, through: date) -> None:
         """Drop days that have left the window, without waiting for other sites or for jobs."""
         await self.host.log.sync()
-        today, _ = await self._intake.today()
+        today = day_of((await self.host.clock.exact()).least_us)
         if not (first_day := self.store.state.ledger(dataset).first_day(today)):
             raise BadInput(f"dataset {dataset} has no window, so its rows have no days")
         if through >= first_day:

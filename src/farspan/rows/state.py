@@ -280,7 +280,7 @@ class Ledger(FormerLedger, Struct):
         if day and (first_day := self.first_day(today)) and day < first_day:
             raise BadInput(
                 f"the load's day is {day}, but the window of dataset {self.dataset.name} starts on "
-                f"{first_day}, as today is {today} (UTC) by the site's clocks; no job would see it"
+                f"{first_day}, as today is {today} (UTC); no job would see it"
             )
 
     def has_expired(self, day: date | None) -> bool:
