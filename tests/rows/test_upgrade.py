@@ -11,6 +11,7 @@ from farspan.errors import Conflict, NotReady, Unavailable
 from farspan.rows import erasures, segment
 from farspan.rows.api import BUCKETS, Receipt
 from farspan.rows.batch import Batch
+from farspan.rows.commands import batches
 from farspan.rows.intake import Kept
 from farspan.rows.legacy import state as former
 from farspan.rows.legacy import upgrader
@@ -189,6 +190,18 @@ def test_a_lost_file_does_not_keep_its_own_repair_waiting(with_dataset):
         assert rows.holdings("d").loads_to_send == ["night"]
         await run_load(rows, one("bo"), id="night")
         assert await present(rows) == expected_fold([one("bo")])
+
+
+def test_a_programs_batch_whose_id_looks_like_a_loads_still_loads_once(with_dataset, monkeypatch):
+    monkeypatch.setattr(batches, "KEPT_RECEIPTS", 1)
+
+    @with_dataset
+    async def story(site, rows):
+        for batch_id in "early:0", "late:0":
+            await Earlier(rows).put(batch_id, one("ann", op="add"))
+        for batch_id in "new", "early:0", "late:0":
+            await rows.put("d", batch_id, one("ann", op="add"))
+        assert await present(rows) == {hash_of("ann"): {0: 3}}
 
 
 def test_an_erasure_without_marks_bars_its_keys_once_it_is_repeated(with_dataset):

@@ -193,9 +193,9 @@ def enter(ledger: Ledger, batches: list[tuple[str, Receipt]]) -> None:
     for file, receipt in batches:
         ledger.segments[file], ledger.receipts[receipt.batch_id] = Segment.of(receipt), receipt
     for old in keep_newest(ledger.receipts, KEPT_RECEIPTS):
-        if old.load is None:
+        if old.load is None or "~" not in old.batch_id:  # a program could send it
             forgotten.add(ledger.forgotten, old)
-        elif old.buckets[1] == BUCKETS:  # the last of its load
+        if old.load and old.buckets[1] == BUCKETS:  # the last of its load
             load = ledger.committed.get(old.load)
             if load and load.time_us == old.time_us:
                 ledger.committed[old.load] = replace(load, bounds=[])

@@ -11,7 +11,7 @@ from farspan.rows.commands.base import Change
 from farspan.rows.legacy import progress, takeover
 from farspan.rows.legacy import state as former
 from farspan.rows.legacy.state import FormerLedger, FormerRemains, load_name_of
-from farspan.rows.state import Bar, Ledger, Retirement, State, Writers
+from farspan.rows.state import FOREVER_US, Bar, Ledger, Retirement, State, Writers
 from farspan.sitelog.table import Entry
 
 
@@ -93,14 +93,17 @@ def _convert(state: State, ledger: Ledger) -> None:
         for write in filter(None, [written.earlier, *written.writes]):
             writers.note(name_of(write.batch_id), write.time_us)
         ledger.writers[day] = writers
-    for batch_id, receipt in ledger.receipts.items():
-        if name := name_of(batch_id):
-            ledger.receipts[batch_id] = replace(receipt, load=name)
     runs = defaultdict(list)
     for load in ledger.loads.values():
         if load.id in names and (load.progress.first_us or load.finished):
             runs[names[load.id]].append(load)
     ledger.newest = _newest(state, ledger, runs)
+    newest_us = ledger.newest.first_us if ledger.newest else FOREVER_US
+    for batch_id, receipt in ledger.receipts.items():
+        # A batch that only looks like a load's may be a program's, which can retry it for ever.
+        load = progress.load_of(ledger, former.origin_id(batch_id))
+        if name_of(batch_id) and ((load and load.content) or receipt.time_us >= newest_us):
+            ledger.receipts[batch_id] = replace(receipt, load=name_of(batch_id))
     for name, own in sorted(runs.items(), key=lambda each: each[1][-1].progress.last_us):
         _commit(ledger, name, own[-1])
     for label in ledger.unsealed:
