@@ -4,19 +4,18 @@ import re
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from functools import partial, reduce
-from itertools import islice, takewhile
+from itertools import islice
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
-from msgspec import structs
 
 from farspan.errors import BadInput
 from farspan.inputs.changes import check_no_change
 from farspan.inputs.choice import Choice, choose
 from farspan.inputs.decimals import Numbers
-from farspan.inputs.dialect import COMMENT, Dialect, is_number, known_names, sniff
+from farspan.inputs.dialect import Dialect, is_number, known_names, sniff
 from farspan.inputs.entries import Entries, Source, Where
 from farspan.inputs.files import File
 from farspan.inputs.ids import as_texts
@@ -76,32 +75,7 @@ def open_delimited(file: File, options: ReadOptions) -> Source:
         heading = heading._replace(header="none")
     elif known_names(dialect.names, options) < 2:
         heading = heading._replace(header="unproven")
-    former = _options_of_0_2(dialect, choice, options)
-    return Source(
-        file.name,
-        "table",
-        read,
-        reading=reading,
-        roles=choice.names,
-        heading=heading,
-        skips_lines=dialect.skipped_lines > 0,
-        as_in_0_2=partial(open_delimited, file, former) if former else None,
-    )
-
-
-def _options_of_0_2(dialect: Dialect, choice: Choice, options: ReadOptions) -> ReadOptions | None:
-    """It took a quoted `# ...` at the top for a comment, and the header 0,1 or 0,1,2,3 for data."""
-    if not dialect.has_header:
-        comments = len(
-            [*takewhile(lambda fields: re.fullmatch(COMMENT, fields[0]), dialect.sample)]
-        )
-        skip_lines = dialect.skipped_lines + comments
-        return structs.replace(options, skip_lines=skip_lines) if comments else None
-    if len(dialect.names) == 3 or dialect.names != [*map(str, range(len(dialect.names)))]:
-        return None
-    places = zip(ROLES, choice.positions, strict=False)
-    columns = {f"{role}_column": f"position:{at + 1}" for role, at in places if at in choice.stored}
-    return structs.replace(options, header=False, **columns)
+    return Source(file.name, "table", read, reading=reading, roles=choice.names, heading=heading)
 
 
 def _choose(file: File, dialect: Dialect, options: ReadOptions) -> Choice:

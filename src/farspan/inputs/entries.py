@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from functools import partial
 from typing import Any, Literal, NamedTuple, TypeAlias
 
 import numpy as np
@@ -39,22 +38,6 @@ class Heading(NamedTuple):
     header: Literal["none", "unproven", "sure"] = "sure"  # a line of data could be an unproven one
 
 
-class Versions(NamedTuple):
-    """Of a table with a log, or of some of its partitions."""
-
-    table: str  # its id
-    files: dict[str, int]  # that count now, each with when it was written, in nanoseconds
-    earlier: Callable[[], Iterator[tuple[int, Callable[[], "Source"]]]]  # newest first, with lines
-    # A source for the files of each span between some times, or none if they all share one.
-    split: Callable[[Sequence[int]], list["Source"]]
-    at: Callable[[int], int | None]  # the version at a time, if the log reaches back to it
-    # The files that have gone since a version, and those that have come by the last rewrite.
-    changes: Callable[[int], list["Source | None"]]
-    # Whether files were rewritten since a version, by steps that cannot have removed a user's id.
-    carried: Callable[[int, str], bool]
-    deleted: Callable[[int, str], bool]  # whether a deletion since a version names the id
-
-
 @dataclass(frozen=True)
 class Source:
     """A file or a matrix, which can be read any number of times.
@@ -71,13 +54,7 @@ class Source:
     roles: tuple[str, ...] = ()  # a table's columns for the user, the item and perhaps the value
     heading: Heading | None = None
     partitions: Sequence[Mapping[str, str | None]] = ()  # the values of each that it spans
-    lineage: str = ""  # the same for versions of a table that may share lines
-    versions: Versions | None = None
-    written_ns: Callable[[], int] = lambda: 0
-    as_in_0_2: "Callable[[], Source] | None" = None  # if that release read other lines from it
-    skips_lines: bool = False  # it is text, with a header or title
     identity: object = None  # of its file or table, and of the ids or value that folders add
-    places: tuple[str, ...] = ()  # its real path; then as it is spelt, and the named folder's
     beside_empty: str = ""  # a folder of its load that has no files, and no marker
     maybe_spent: bool = False  # a stream without rows, as one is that has been read before
     counts_from_0: bool = False  # an svmlight file's size line says so, unless an option does
@@ -91,17 +68,6 @@ def row_runs(indptr: NDArray[Any], size: int) -> Iterator[tuple[NDArray[Any], ND
         first, last = np.searchsorted(indptr, [start, stop - 1], side="right") - 1
         lengths = np.diff(np.clip(indptr[first : last + 2], start, stop))
         yield first + np.flatnonzero(lengths), offsets_of(lengths[lengths > 0])
-
-
-def split(chunk: Entries) -> Iterator[Entries]:
-    """A matrix's chunk, in parts of CHUNK_ENTRIES."""
-    runs = None if chunk.indptr is None else row_runs(chunk.indptr, CHUNK_ENTRIES)
-    for start in range(0, len(chunk.values), CHUNK_ENTRIES):
-        part = slice(start, start + CHUNK_ENTRIES)
-        rows, indptr = next(runs) if runs else (None, None)
-        keys = chunk.keys[part] if rows is None else chunk.keys.take(rows)
-        where = partial(lambda first, entry: chunk.where(first + entry), start)
-        yield Entries(keys, chunk.items[part], chunk.values[part], where, chunk.done, indptr)
 
 
 def joined(chunks: Sequence[Entries]) -> Entries:
@@ -118,16 +84,6 @@ def joined(chunks: Sequence[Entries]) -> Entries:
     keys, items = ([getattr(chunk, name) for chunk in chunks] for name in ("keys", "items"))
     values = np.concatenate([chunk.values for chunk in chunks])
     return Entries(pa.concat_arrays(keys), pa.concat_arrays(items), values, where, chunks[-1].done)
-
-
-def without(chunk: Entries, gone: NDArray[np.bool_]) -> Entries:
-    """Less some of its keys, with their entries."""
-    indptr, kept = chunk.indptr, np.flatnonzero(~gone)
-    if indptr is not None:
-        lengths = np.diff(indptr)
-        indptr, kept = offsets_of(lengths[kept]), np.flatnonzero(np.repeat(~gone, lengths))
-    keys, items, values = chunk.keys.filter(~gone), chunk.items.take(kept), chunk.values[kept]
-    return Entries(keys, items, values, lambda i: chunk.where(int(kept[i])), chunk.done, indptr)
 
 
 def matrix_source(name: str, columns: int, read: Callable[[], Iterator[Entries]]) -> Source:

@@ -38,7 +38,6 @@ class File:
     dated: str | None = None  # the name of a folder of the load that it is in, if that is a date
     finished: bool = False  # its writer left a marker that says so
     decimal_marks: dict[str, str] = field(default_factory=dict)  # of its load; see `Numbers`
-    as_in_0_1: bool = False  # its first block counts the lines that are skipped, as in 0.1.0
 
     def __str__(self) -> str:
         return self.name
@@ -110,9 +109,6 @@ class File:
         with self.open() as raw:
             said = raw.metadata()
             return State(raw.size(), [said.get(key) for key in VERSION_KEYS])
-
-    def written_ns(self) -> int:
-        return self.system.get_file_info(str(self.path)).mtime_ns or 0
 
     def is_hollow(self) -> bool:
         """Whether it is compressed, and then has no bytes."""

@@ -44,14 +44,13 @@ def read_blocks(
         stream = file.unpacked(raw, characters)
         try:
             lines = io.TextIOWrapper(stream, encoding)
-            skipped = list(map(len, islice(iter(lines.readline, ""), skip_lines)))
-            line, size = 1 + len(skipped), characters - sum(skipped) * file.as_in_0_1
-            while text := lines.read(max(1, size)):
+            line = 1 + sum(1 for _ in islice(iter(lines.readline, ""), skip_lines))
+            while text := lines.read(characters):
                 text += lines.readline()
                 if '"' in text and text.count('"') % 2:
                     text += _rest_of_quote(lines)
                 yield LineBlock(file.name, text, line, raw.tell() / raw.size())
-                line, size = line + text.count("\n"), characters
+                line += text.count("\n")
         except (UnicodeError, LookupError) as error:
             raise BadInput(
                 f"{file} cannot be read as {encoding} ({error}); "

@@ -1,7 +1,7 @@
 """Matrix Market files, streamed: coordinate or array; real, integer or pattern; any symmetry."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
@@ -44,7 +44,7 @@ class _Header:
 def open_matrix_market(file: File, options: ReadOptions) -> Source:
     header = _read_header(file, options.encoding)
     read = partial(_read, file, options.encoding, header)
-    return replace(matrix_source(file.name, header.columns, read), skips_lines=True)
+    return matrix_source(file.name, header.columns, read)
 
 
 def _read_header(file: File, encoding: str) -> _Header:

@@ -7,7 +7,7 @@ import zlib
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
-from functools import cache, partial
+from functools import partial
 from itertools import pairwise
 from pathlib import PurePosixPath
 from string import digits
@@ -71,14 +71,12 @@ OUTAGE = (
 )
 
 
-def open_sources(
-    data: Any, options: ReadOptions, as_in_0_1: bool = False, full: bool = False
-) -> list[Source]:
+def open_sources(data: Any, options: ReadOptions, full: bool = False) -> list[Source]:
     """Open one load: a path or URL, a matrix, an Arrow table or data frame, or a list of these."""
     parts = list(_flattened(data))
     walker = Walker((shown(part) for part in parts if isinstance(part, str | os.PathLike)), full)
-    shared = {"as_in_0_1": as_in_0_1, "decimal_marks": {}}  # by all of its files
-    sources = [source for part in parts for source in _open(part, options, walker, shared)]
+    decimal_marks: dict[str, str] = {}  # of all its files
+    sources = [source for part in parts for source in _open(part, options, walker, decimal_marks)]
     check_no_repeats(sources)
     check_no_rewrite([each.name for each in sources if each.identity])
     check_same_roles(sources)
@@ -127,7 +125,7 @@ def _flattened(data: Any) -> Iterator[Any]:
 
 
 def _open(
-    data: Any, options: ReadOptions, walker: Walker, shared: dict[str, Any]
+    data: Any, options: ReadOptions, walker: Walker, decimal_marks: dict[str, str]
 ) -> Iterator[Source]:
     if hasattr(data, "__arrow_c_stream__"):
         yield _opened("the table", "arrow", partial(open_frame, data, options))
@@ -135,12 +133,12 @@ def _open(
         yield open_matrix(data)
     else:
         with _naming_damage(shown(data), "a file or folder"):
-            found = walker.walk(named := replace(locate(data), **shared))
+            found = walker.walk(named := replace(locate(data), decimal_marks=decimal_marks))
         alone = all(each.place.is_local for each in found)
         try:
             if not options.format:
                 _check_no_side_file([each.place for each in found if each.delta is None])
-            sources = list(map_ahead(partial(_open_found, options, named), found, alone))
+            sources = list(map_ahead(partial(_open_found, options), found, alone))
         except BadInput:
             _check_same_files(walker, named, found)
             raise
@@ -170,7 +168,7 @@ def _check_same_files(walker: Walker, named: File, found: Sequence[Found]) -> No
             )
 
 
-def _open_found(options: ReadOptions, named: File, found: Found) -> Source:
+def _open_found(options: ReadOptions, found: Found) -> Source:
     file, delta = found
     source = _open_file(file, options) if delta is None else _open_table(file, options, delta)
     above = {name: partition.value for name, partition in file.partitions.items()}
@@ -181,31 +179,11 @@ def _open_found(options: ReadOptions, named: File, found: Found) -> Source:
     elif not any(map(states_day, [above, *source.partitions])):
         real = PurePosixPath(file.real_path())  # a link such as `latest` may be stale
         above = (day_of_path(folder) or day_of_path(real.parent if delta is None else real)) | above
-    paths = file.real_path(), named.real_path(), str(file.path), str(named.path)
-    partitions, places = [above, *source.partitions], tuple(dict.fromkeys(paths))
-    return replace(source, partitions=partitions, identity=identity, places=places)
+    return replace(source, partitions=[above, *source.partitions], identity=identity)
 
 
 def _open_table(folder: File, options: ReadOptions, chosen: Mapping[str, str | None]) -> Source:
-    opened = partial(_opened, folder.name, "a Delta table")
-    source = opened(partial(open_delta, folder, options, chosen))
-    versions = source.versions
-    assert versions
-
-    def earlier() -> Iterator[tuple[int, Callable[[], Source]]]:
-        with _naming_damage(folder.name, "a Delta table"):
-            yield from ((lines, partial(opened, older)) for lines, older in versions.earlier())
-
-    def split(cuts_ns: Sequence[int]) -> list[Source]:
-        return [_guarded(folder.name, "a Delta table", part) for part in versions.split(cuts_ns)]
-
-    def changes(version: int) -> list[Source | None]:
-        parts = naming(versions.changes)(version)
-        return [part and _guarded(folder.name, "a Delta table", part) for part in parts]
-
-    naming = _naming_damage(folder.name, "a Delta table")
-    guarded = versions._replace(earlier=earlier, split=split, changes=changes)
-    return replace(source, versions=guarded._replace(at=naming(versions.at)))
+    return _opened(folder.name, "a Delta table", partial(open_delta, folder, options, chosen))
 
 
 def _open_file(file: File, options: ReadOptions) -> Source:
@@ -241,8 +219,7 @@ def _open_file(file: File, options: ReadOptions) -> Source:
         _check_unchanged(file, state)
 
     small = (TINY_BYTES if file.is_local else 0) < size_bytes <= SMALL_BYTES
-    written_ns = cache(_naming_damage(file.name, kind)(file.written_ns))
-    return replace(source, read=read, small=small, written_ns=written_ns)
+    return replace(source, read=read, small=small)
 
 
 def _check_not_packed(file: File, kind: Format) -> None:
@@ -273,10 +250,8 @@ def _no_rows(name: str) -> Source:
 
 def _opened(name: str, kind: str, open_source: Callable[[], Source]) -> Source:
     with _naming_damage(name, kind):
-        return _guarded(name, kind, open_source())
+        source = open_source()
 
-
-def _guarded(name: str, kind: str, source: Source) -> Source:
     def read() -> Iterator[Entries]:
         with _naming_damage(name, kind):
             yield from source.read()
