@@ -1,7 +1,7 @@
 """The columns that are read from one table, of which some may come from its folders' names."""
 
 import re
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import product
 
@@ -9,10 +9,19 @@ import pyarrow as pa
 
 from farspan.errors import BadInput
 from farspan.inputs.changes import check_no_change, markers_among
-from farspan.inputs.entries import Heading, Source
+from farspan.inputs.days import Days, days_of
+from farspan.inputs.entries import Heading, Source, Where
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.partitions import Partition, check_id
-from farspan.inputs.roles import ROLES, Layout, asked_columns, choose_columns, is_period, role_of
+from farspan.inputs.roles import (
+    ROLES,
+    Layout,
+    asked_columns,
+    choose_columns,
+    find_column,
+    is_period,
+    role_of,
+)
 
 
 @dataclass(frozen=True)
@@ -24,6 +33,7 @@ class Choice:
     constants: Mapping[int, str | None]  # by position, the value of each partition column
     heading: Heading
     markers: Mapping[int, str]  # by position, the stored columns that may show a change feed
+    day: int | None  # the position of the column of days
 
     @property
     def stored(self) -> list[int]:
@@ -39,6 +49,14 @@ class Choice:
             else next(found)
             for at in self.positions
         ]
+
+    def days(self, stored: Callable[[int], pa.Array], rows: int, where: Where) -> Days | None:
+        """Each line's day, if a column was named. `stored` gives a column of the file."""
+        if self.day is None:
+            return None
+        if self.day in self.constants:
+            return days_of(pa.array([self.constants[self.day]], pa.string()), where).repeat(rows)
+        return days_of(stored(self.day), where)
 
     def describe(self) -> str:
         named = [f"{role} from column {n!r}" for role, n in zip(ROLES, self.names, strict=False)]
@@ -59,14 +77,15 @@ def choose(
     added = {key: value for key, value in partitions.items() if key not in names}
     constants = {at: each.value for at, each in enumerate(added.values(), len(names))}
     every = [*names, *added]
-    markers = markers_among(every)
+    markers, periods = markers_among(every), [at for at in constants if is_period(every[at])]
+    day = find_column(name, every, "day", options.day_column) if options.day_column else None
     layout = Layout(
         numbered=0 if has_header else len(names),
         index=index,
         partitions=constants,
         outside=[at for at in constants if added[every[at]].outside],
         not_values=[at for at, v in constants.items() if not re.fullmatch(r"-?[\d.]*", v or "")],
-        idle=[*idle, *markers, *(at for at in constants if is_period(every[at]))],
+        idle=[*idle, *markers, *periods, *([] if day is None else [day])],
     )
     positions = choose_columns(name, every, options, layout)
     chosen, order = (
@@ -85,7 +104,11 @@ def choose(
     for at in constants.keys() & markers:
         check_no_change(every[at], pa.array([constants[at]], pa.string()), lambda _: name)
     stored_markers = {at: every[at] for at in markers if at not in constants}
-    choice = Choice(chosen, positions, constants, heading, stored_markers)
+    choice = Choice(chosen, positions, constants, heading, stored_markers, day)
+    if day in positions:
+        raise BadInput(
+            f"{name}: the day must be another column than the user, the item and the value"
+        )
     if not choice.stored:
         raise BadInput(f"{name}: the user or the item must be a column in the file")
     for role, at in zip(ROLES[:2], positions, strict=False):

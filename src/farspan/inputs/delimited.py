@@ -14,6 +14,7 @@ import pyarrow.csv
 from farspan.errors import BadInput
 from farspan.inputs.changes import check_no_change
 from farspan.inputs.choice import Choice, choose
+from farspan.inputs.days import Days
 from farspan.inputs.decimals import Numbers
 from farspan.inputs.dialect import Dialect, is_number, known_names, sniff
 from farspan.inputs.entries import Entries, Source, Where
@@ -60,14 +61,14 @@ def open_delimited(file: File, options: ReadOptions) -> Source:
             block for block in dialect.syntax.whole_records(blocks) if not block.text.isspace()
         )
         parse = partial(_parse, dialect, choice, spellings)
-        for columns, where, done in map_ahead(
+        for columns, days, where, done in map_ahead(
             parse, bodies, alone=len(head.text) < HEAD_CHARACTERS
         ):
             if len(columns) > 2:
                 columns[2] = numbers.parse(columns[2], where)
             entries = table_entries(columns, where, done)
             check_no_times(file.name, choice.names, entries.values, options)
-            yield entries
+            yield replace(entries, days=days)
 
     reading = f"{choice.describe()}; {dialect.describe()}"
     heading = choice.heading
@@ -126,7 +127,7 @@ def _numeric_times(role: str, texts: list[str]) -> list[str]:
 
 def _parse(
     dialect: Dialect, choice: Choice, spellings: list[Spelling], block: LineBlock
-) -> tuple[list[pa.Array], Where, float]:
+) -> tuple[list[pa.Array], Days | None, Where, float]:
     syntax, positions = dialect.syntax, choice.stored
     raw, block = block, syntax.well_quoted(syntax.standard(block), positions)
     try:
@@ -176,7 +177,8 @@ def _parse(
         unread = replace(unread, text=_empty_blank_lines(unread.text, syntax.separator))
         for at in roles.keys() & positions:
             check_no_escape(_split(unread, dialect, [at])[0].take(kept), roles[at], syntax, where)
-    return list(map(_as_integers, columns)), where, block.done
+    days = choice.days(lambda at: _split(block, dialect, [at])[0].take(kept), len(kept), where)
+    return list(map(_as_integers, columns)), days, where, block.done
 
 
 def _check_no_quoted_padding(block: LineBlock, dialect: Dialect, positions: list[int]) -> None:

@@ -27,6 +27,7 @@ class Entries:
     where: Where
     done: float  # the share of the source that has been read
     indptr: NDArray[Any] | None = None  # where each row's entries start, and the last one's end
+    days: NDArray[np.datetime64] | None = None  # one per entry, if a column of days was named
 
 
 class Heading(NamedTuple):
@@ -95,6 +96,12 @@ def reject(wrong: NDArray[np.bool_], where: Where, cause: Callable[[int], str]) 
     if wrong.any():
         first = int(wrong.argmax())
         raise BadInput(f"{where(first)}: {cause(first)}")
+
+
+def check_present(column: pa.Array, role: str, where: Where) -> None:
+    if column.null_count:
+        missing = column.is_null().to_numpy(zero_copy_only=False)
+        reject(missing, where, lambda _: f"the {role} is missing")
 
 
 def convert(array: pa.Array, to: pa.DataType, where: Where, what: str, hint: str = "") -> pa.Array:

@@ -19,6 +19,7 @@ class ReadOptions(Spec, frozen=True, kw_only=True):
     user_column: str | None = None
     item_column: str | None = None
     value_column: str | None = None  # NO_COLUMN: every line counts 1
+    day_column: str | None = None  # of dates or times, for `ingest_history`
     index_base: int | None = None  # the first column's number, in svmlight files and tables
     header: bool | None = None
     skip_lines: Annotated[int, Meta(ge=0)] = 0  # at the top of a CSV file

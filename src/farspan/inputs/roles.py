@@ -144,7 +144,7 @@ def choose_columns(
         if asked is not None and (role, asked) != ("value", NO_COLUMN)
     }
     by_name = "0" in given.values()  # which is no position
-    chosen = {role: _find(file, names, role, asked, by_name) for role, asked in given.items()}
+    chosen = {role: find_column(file, names, role, asked, by_name) for role, asked in given.items()}
     if len(set(chosen.values())) < len(chosen):
         raise BadInput(f"{file}: the user, the item and the value must be different columns")
     roles = ROLES[:2] if options.value_column == NO_COLUMN else ROLES
@@ -259,7 +259,9 @@ def _speaks_against(name: str, role: str) -> bool:
     return bool(others) or _is(f"{LINE_NUMBER}|", name) or is_period(name)
 
 
-def _find(file: str, names: Sequence[str], role: str, asked: str, by_name: bool) -> int:
+def find_column(
+    file: str, names: Sequence[str], role: str, asked: str, by_name: bool = False
+) -> int:
     """`name:1` and `position:1` say which is meant, where columns are named by numbers."""
     spelt = None if asked in names else re.fullmatch(r"(name|position):(\d+)", asked)
     way, text = spelt.groups() if spelt else (None, asked)

@@ -13,7 +13,15 @@ from numpy.typing import NDArray
 from farspan.errors import BadInput
 from farspan.inputs.changes import check_no_change
 from farspan.inputs.choice import choose
-from farspan.inputs.entries import CHUNK_ENTRIES, Entries, Source, Where, convert, reject
+from farspan.inputs.entries import (
+    CHUNK_ENTRIES,
+    Entries,
+    Source,
+    Where,
+    check_present,
+    convert,
+    reject,
+)
 from farspan.inputs.files import File
 from farspan.inputs.folders import not_plain
 from farspan.inputs.options import ReadOptions
@@ -161,15 +169,16 @@ def open_batches(
         idle=[names.index(column) for column in [*times, *idle]],
     )
     chosen = [names[at] for at in choice.stored]
-    if twice := [column for column in chosen if names.count(column) > 1]:
+    dated = [names[at] for at in range(len(names)) if at == choice.day]
+    if twice := [column for column in [*chosen, *dated] if names.count(column) > 1]:
         raise BadInput(f"{name} has several columns named {twice[0]!r}")
-    check_stored(name, chosen, ranges)
+    check_stored(name, [*chosen, *dated], ranges)
     markers = [
         column
         for column in choice.markers.values()
         if schema.names.count(column) == 1 and not pa.types.is_nested(schema.field(column).type)
     ]
-    for column in chosen:
+    for column in [*chosen, *dated]:
         _check_type(name, schema.field(column))
     spellings = spellings_for(options)
 
@@ -191,10 +200,11 @@ def open_batches(
         for spelling, ids in zip(spellings, (entries.keys, entries.items), strict=False):
             if pa.types.is_large_string(ids.type):
                 spelling.check(ids, entries.where)
-        return entries
+        days = choice.days(lambda at: table[names[at]].combine_chunks(), len(table), where)
+        return replace(entries, days=days)
 
     def read() -> Iterator[Entries]:
-        stored = [*chosen, *markers]
+        stored = [*dict.fromkeys([*chosen, *markers, *dated])]
         parts = ((batch.select(stored), done) for batch, done in batches(stored))
         yield from map_ahead(chunk, enumerate(_regroup(parts)), alone=small)
 
@@ -255,7 +265,7 @@ def _regroup(batches: Iterable[tuple[pa.RecordBatch, float]]) -> Iterator[tuple[
 def table_entries(columns: Sequence[pa.Array], where: Where, done: float) -> Entries:
     """Entries from a column of users, one of items, and perhaps one of values."""
     for role, column in zip(ROLES, columns, strict=False):
-        _check_present(column, role, where)
+        check_present(column, role, where)
     users, items, *given = columns
     if not given:
         values = np.ones(len(users), np.float32)
@@ -264,12 +274,6 @@ def table_entries(columns: Sequence[pa.Array], where: Where, done: float) -> Ent
     else:
         values = convert(given[0], pa.float64(), where, "value").to_numpy()
     return Entries(_ids(users, "user", where), _ids(items, "item", where), values, where, done)
-
-
-def _check_present(column: pa.Array, role: str, where: Where) -> None:
-    if column.null_count:
-        missing = column.is_null().to_numpy(zero_copy_only=False)
-        reject(missing, where, lambda _: f"the {role} is missing")
 
 
 def _ids(column: pa.Array, role: str, where: Where) -> pa.Array:

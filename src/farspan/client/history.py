@@ -1,0 +1,161 @@
+"""Loads a history into a dataset with a window, as one load for each day that its lines are of."""
+
+import mmap
+import tempfile
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
+from datetime import UTC, date, datetime, timedelta
+from functools import partial
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+from msgspec import Struct, structs
+
+from farspan.client import loading
+from farspan.client.connection import Connection
+from farspan.client.loading import Loaded, OnProgress, Run
+from farspan.client.rows import RowsClient
+from farspan.errors import BadInput
+from farspan.inputs.columns import Columns
+from farspan.inputs.entries import Entries, Source, reject
+from farspan.inputs.ids import as_texts, check_ids
+from farspan.inputs.options import ReadOptions
+from farspan.inputs.sources import open_sources, readings
+from farspan.inputs.staging import Staged, checked_values
+
+LINES = pa.schema({"user": pa.large_string(), "item": pa.large_string(), "value": pa.float64()})
+
+
+class History(Struct, frozen=True):
+    """What the site now holds of a history."""
+
+    dataset: str
+    loads: list[Loaded]  # one for each day, oldest first
+    expired_lines: int  # left out, since their days are before the window
+    columns_added: int
+    readings: list[str]
+
+
+def ingest_history(
+    connection: Connection,
+    dataset: str,
+    data: Any,
+    *,
+    day_column: str,
+    key_prefix: str = "",
+    options: ReadOptions = ReadOptions(),  # noqa: B008
+    on_reading: Callable[[str], None] = lambda reading: None,
+    on_progress: OnProgress = loading.silent,
+    **declared: Any,
+) -> History:
+    """Like `loading.ingest`, for tables whose `day_column` has each line's date or time.
+
+    Every line is checked before any is sent. Then each day is a load, with the id `load_id@DAY`,
+    and the last one seals. Lines of days that have left the window are counted, and left out.
+    """
+    run, rows = Run(**declared), RowsClient(connection)
+    if run.day or run.as_of or run.op == "erase":
+        raise BadInput("--day-column dates each line, so leave out --day, --as-of and --op erase")
+    today, found = datetime.now(UTC).date(), rows.dataset(dataset)
+    found.check_day(today, run.op)
+    first = today - timedelta(found.window_days or 0)
+    seen = _earlier_days(rows, dataset, run)
+
+    options = structs.replace(options, day_column=day_column)
+    sources = open_sources(data, options, full=run.full or run.correct)
+    for reading in (chosen := readings(sources)):
+        on_reading(reading)
+    client, columns = loading.columns_for(connection, found, sources, options, run)
+    days, expired = _split(sources, columns, first, today, partial(on_progress, "reading"))
+    if expired and not days:
+        raise BadInput(f"every line is of a day before {first}, where dataset {dataset} begins")
+    if run.correct and (doubt := loading.missing_rows(sources)):
+        raise doubt
+
+    loads, added = list[Loaded](), 0
+    order = sorted(days.keys() | {day for day in seen if day >= first})
+    for day in order:
+        own = structs.replace(
+            run,
+            day=day,
+            load_id=run.load_id and f"{run.load_id}@{day}",
+            full=run.full and day in days,
+            seal=run.seal if day == order[-1] else None,
+            seen_index=seen.get(day, 0) if run.correct else None,
+        )
+        source = Source(f"the lines of {day}", "table", partial(_entries, day, days.get(day, [])))
+        staged = Staged([source], columns, run.op, key_prefix)
+        loading.try_out(client, dataset, staged, own)
+        added = max(added, loading.add_unknown_items(client, dataset, columns, staged.width))
+        loads.append(loading.save(client, dataset, staged, own))
+        on_progress("saving", len(loads) / len(order))
+    if run.seal and not order:
+        client.seal(dataset, run.seal)
+    return History(dataset, loads, expired, added, chosen)
+
+
+def _earlier_days(rows: RowsClient, dataset: str, run: Run) -> dict[date, int]:
+    """The newest load of each day under this id. If a day has no lines now, it must lose them."""
+    loads = rows.loads(dataset) if run.load_id else []
+    own = (load for load in loads if load.id == f"{run.load_id}@{load.day}")
+    return {load.day: load.index for load in sorted(own, key=lambda each: each.index) if load.day}
+
+
+def _split(
+    sources: Sequence[Source],
+    columns: Columns,
+    first: date,
+    today: date,
+    on_progress: Callable[[float], None],
+) -> tuple[dict[date, list[pa.RecordBatch]], int]:
+    """Each day's lines, in a temporary file without a name, and the number before `first`."""
+    numbers, expired, written = defaultdict[date, list[int]](list), 0, 0
+    with tempfile.TemporaryFile() as file:
+        with pa.ipc.new_file(pa.PythonFile(file, "w"), LINES) as writer:
+            for at, source in enumerate(sources):
+                for entries in source.read():
+                    lines, days = _checked(source, entries, columns, first, today)
+                    expired += len(entries.keys) - len(days)
+                    found, starts, counts = np.unique(days, return_index=True, return_counts=True)
+                    for day, start, count in zip(found.tolist(), starts, counts, strict=True):
+                        writer.write_batch(lines.slice(start, count))
+                        numbers[day].append(written)
+                        written += 1
+                    on_progress((at + entries.done) / len(sources))
+        file.flush()
+        held = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+    reader = pa.ipc.open_file(pa.py_buffer(held))
+    return {day: list(map(reader.get_batch, own)) for day, own in numbers.items()}, expired
+
+
+def _checked(
+    source: Source, entries: Entries, columns: Columns, first: date, today: date
+) -> tuple[pa.RecordBatch, Any]:
+    """The lines from `first` on, and their days, in order of day."""
+    if (days := entries.days) is None:
+        raise BadInput(f"{source.name} is not a table, so it has no column of days; pass --day")
+    late = days > np.datetime64(today + timedelta(1))
+    reject(late, entries.where, lambda i: f"the day {days[i]} is after tomorrow")
+    kept = np.flatnonzero(days >= np.datetime64(first))
+    users, items = (ids.take(kept) for ids in (entries.keys, entries.items))
+    lines = replace(
+        entries,
+        keys=users.cast(pa.large_string()),
+        items=items,
+        values=entries.values[kept],
+        where=lambda i: entries.where(int(kept[i])),
+    )
+    check_ids(as_texts(lines.keys), np.arange(len(kept)), "user", lines.where)
+    checked_values(lines)
+    columns.of(source, lines)
+    order = np.argsort(days[kept], kind="stable")
+    arrays = [lines.keys, items.cast(pa.large_string()), lines.values.astype(np.float64)]
+    return pa.record_batch(arrays, LINES).take(order), days[kept][order]
+
+
+def _entries(day: date, batches: Sequence[pa.RecordBatch]) -> Iterator[Entries]:
+    for at, lines in enumerate(batches, 1):
+        users, items, values = lines.columns
+        yield Entries(users, items, values.to_numpy(), lambda _: f"day {day}", at / len(batches))
