@@ -17,7 +17,7 @@ from farspan.rows.api import Receipt, RowShard
 from farspan.rows.pages import PAGE_BYTES
 from farspan.rows.records import SLOTS
 from farspan.rows.segment import Run, Runs, Slice
-from farspan.rows.state import FOREVER_US, Segment, State
+from farspan.rows.state import FOREVER_US, Retirement, Segment, State
 from farspan.rows.store import READ_PAGES, Pages, Range, Store
 from farspan.rows.stubs import READ_STUBS, Listing
 from farspan.specs import Cut
@@ -80,7 +80,7 @@ class Shards:
             return segment.rows_at(runs, cut.cutoff_us, without, hashes)
 
         ranges = split(start, stop, size_bytes, self._part_bytes_for(files))
-        parts = list(chain(*await together(self._read(cut, *own, fold, slots) for own in ranges)))
+        parts = list(chain(*await together(self.read(cut, *own, fold, slots) for own in ranges)))
         shard = await store.host.compute(segment.shard_for, parts)
         first_rows = list(accumulate((len(part.starts) for part in parts), initial=0))
         await together(
@@ -95,12 +95,12 @@ class Shards:
         """That of a shard, which takes `STUB_BYTES` a version."""
         without = self._store.state.ledger(cut.dataset).quarantined(cut.cutoff_us)
         work = partial(Listing.of, cut=cut, without=without)
-        return await self._read(cut, *slots_of(index, count), work, method=READ_STUBS)
+        return await self.read(cut, *slots_of(index, count), work, method=READ_STUBS)
 
     async def key_of(self, dataset: str, key_hash: int) -> str | None:
         """The key behind a hash, unless that row is erased."""
         slot, now = key_hash >> 32, Cut(dataset, 0, FOREVER_US, 0)
-        return await self._read(now, slot, slot + 1, lambda runs: segment.key_of(runs, key_hash))
+        return await self.read(now, slot, slot + 1, lambda runs: segment.key_of(runs, key_hash))
 
     async def process(
         self,
@@ -111,8 +111,9 @@ class Shards:
         full_loads: Sequence[Receipt] = (),
         slots: Slots | None = None,
         method: Method[list[Range], Pages] = READ_PAGES,
+        retired: Sequence[Retirement] = (),
     ) -> Result:
-        """Run `work` on these segments' records in a range of slots, less what full loads ended."""
+        """Run `work` on these segments' records in a range of slots, less those that have ended."""
         days = {part.day for part in files.values()}
         by_day = {
             day: (retention.since_us(full_loads, day, FOREVER_US), day.toordinal() if day else 0)
@@ -129,7 +130,7 @@ class Shards:
                 Run(*span, each.start, each.stop, part.first_us, *by_day[part.day])
                 for each, span, part in zip(ranges, spans, [files[n] for n in names], strict=True)
             ]
-            return await store.host.compute(work, Runs(buffers, runs, names))
+            return await store.host.compute(work, Runs(buffers, runs, names, retired))
 
     def _part_bytes_for(self, files: Sized) -> int:
         return max(self.part_bytes, min(RANGE_BYTES * len(files), self._most_part_bytes))
@@ -144,7 +145,7 @@ class Shards:
             self._free_bytes += size_bytes
             self._freed.fire()
 
-    async def _read(
+    async def read(
         self,
         cut: Cut,
         start: int,
@@ -159,9 +160,12 @@ class Shards:
             ledger = store.state.ledger(cut.dataset)
             files = overlapping(retention.segments_of(ledger, cut), start, stop)
             full_loads = [load for load in ledger.full_loads if load.time_us <= cut.cutoff_us]
+            retired = retention.retired_by(ledger, cut.cutoff_us)
             before = _copies(store.state, files)
             try:
-                return await self.process(files, start, stop, work, full_loads, slots, method)
+                return await self.process(
+                    files, start, stop, work, full_loads, slots, method, retired
+                )
             except Unavailable:
                 attempts -= 1
                 await store.host.log.sync()
