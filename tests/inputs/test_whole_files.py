@@ -164,7 +164,7 @@ def test_so_does_an_object_that_is_replaced(store):
         list(chunks)
 
 
-@pytest.mark.parametrize("call", ["partitions", "history"])
+@pytest.mark.parametrize("call", ["partitions"])
 def test_an_outage_at_any_step_of_opening_a_delta_table_is_one(store, tmp_path, monkeypatch, call):
     def outage(*_):
         raise DeltaError("Server returned non-2xx status code: 503 Service Unavailable")

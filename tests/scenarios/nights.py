@@ -27,6 +27,7 @@ from farspan.report import accuracy
 from tests.scenarios.commands import TIMEOUT_S
 
 SCRIPT = Path(__file__).parents[2] / "examples" / "nightly.sh"
+RELEASED_SCRIPT = Path(__file__).with_name("nightly_0_4.sh")  # one site has kept its copy
 GENRES, K = 7, 6
 USERS = {"amsterdam": 900, "boston": 500, "chennai": 300, "dakar": 400}
 SUBMITTERS = ("amsterdam", "boston")  # two, so that the nights outlast the retirement of one
@@ -129,7 +130,8 @@ class Nights:
     def script(self, site, day):
         model = ["taste"] * (site in SUBMITTERS)
         role = "loader" if self._as_loader and not model else "admin"
-        return self.run(site, SCRIPT, "plays", self.folder / site, day, *model, role=role)
+        script = RELEASED_SCRIPT if site == "boston" else SCRIPT
+        return self.run(site, script, "plays", self.folder / site, day, *model, role=role)
 
     @contextmanager
     def running(self, policy, wan):

@@ -1,10 +1,10 @@
-"""examples/nightly.sh, when a night is exported again and now has no rows."""
+"""`farspan nightly`, when a night is exported again, has no rows, or spans two days."""
 
 import pytest
 
 from farspan import Client
 from farspan.inputs import staging
-from tests.inputs.site import USERS, Died, table
+from tests.inputs.site import USERS, Died, ago, table
 from tests.scenarios.nights import SCRIPT, Nights
 
 
@@ -33,3 +33,20 @@ def test_a_missing_folder_does_not_seal_a_night_whose_loader_died(tmp_path, monk
             client.ingest("plain", lines, load_id="monday", seal="monday", on_progress=crash)
         nights.run("amsterdam", SCRIPT, "plain", tmp_path, "monday", code=2)
         assert "sealed" in nights.run("amsterdam", SCRIPT, "plain", tmp_path, "tuesday")
+
+
+def test_nights_whose_files_share_a_day_both_count(tmp_path):
+    with Nights(tmp_path, window_days=2).running("open", "none") as nights:
+        nights.farspan("amsterdam", "dataset", "create", "d", "--columns", 2, "--window-days", 5)
+        for night, user in ("monday", "ann"), ("tuesday", "bo"):
+            (tmp_path / night).mkdir()
+            lines = f"who;what;at\nann;0;{ago(2)} 23:00\n{user};1;{ago(1)} 01:00\nold;1;{ago(9)}\n"
+            (tmp_path / night / "0.csv").write_text(lines)
+            columns = "--user-column", "who", "--item-column", "what", "--day-column", "at"
+            said = nights.farspan("amsterdam", "nightly", "d", tmp_path, night, *columns)
+            assert f"d, {ago(2)}: added to 1 rows" in said and "left out 1 lines" in said
+        with Client(nights.environment("amsterdam")["FARSPAN_PROFILE"]) as client:
+            assert [(load.op, load.day) for load in client.rows.loads("d")] == [
+                ("add", ago(days)) for days in (2, 1, 2, 1)
+            ]
+            assert client.rows.sealed("d", "tuesday")

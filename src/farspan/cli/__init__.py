@@ -18,6 +18,7 @@ MODULES = [
     "fit",
     "sim",
     "ingest",
+    "nightly",
     "rows",
     "erasures",
     "audit",
@@ -66,7 +67,7 @@ def main(arguments: list[str] | None = None) -> None:
     """Run a command. Exit code 75 asks a scheduler to retry; after any other, that is no use."""
     own_process, modules = arguments is None, MODULES
     arguments = sys.argv[1:] if arguments is None else arguments
-    if arguments[:1] in (["fit"], ["ingest"]):  # they work on large files, and must start quickly
+    if arguments[:1] in (["fit"], ["ingest"], ["nightly"]):  # large files, and a quick start
         modules = arguments[:1]
         if own_process:
             tune_for_files()

@@ -12,12 +12,16 @@ from farspan.client.connection import Connection
 from farspan.inputs.options import UnknownItems
 
 if TYPE_CHECKING:
+    from farspan.client.history import History
     from farspan.client.loading import Loaded
 
 app = typer.Typer()
 
 AnyDay = Annotated[
     bool, Option("--any-day", help="Accept folders that name another day, or an --as-of gone by.")
+]
+DayColumn = Annotated[
+    str | None, Option(help="Split the lines into days by this column of dates or times, in UTC.")
 ]
 Full = Annotated[
     bool, Option("--full", help="Then drop the rows that it lacks (from that day, if given).")
@@ -40,6 +44,7 @@ def ingest_files(
         str | None,
         Option(metavar="YYYY-MM-DD", help="The day that it is of, if the dataset has a window."),
     ] = None,
+    day_column: DayColumn = None,
     as_of: Annotated[
         str | None,
         Option(
@@ -78,6 +83,7 @@ def ingest_files(
             quiet=as_json,
             op=op,
             day=day,
+            day_column=day_column,
             as_of=as_of,
             any_day=any_day,
             full=full,
@@ -94,12 +100,12 @@ def ingest_files(
 
 def load(
     connection: Connection, dataset: str, files: list[str], quiet: bool, **options: Any
-) -> "Loaded":
-    """`loading.ingest`, with its readings and progress on standard error."""
-    from farspan.client.loading import ingest
+) -> "Loaded | History":
+    """`Client.ingest`, with its readings and progress on standard error."""
+    from farspan.client.history import ingest_any
 
     with Steps(quiet) as steps:
-        return ingest(
+        return ingest_any(
             connection,
             dataset,
             files,
@@ -109,8 +115,21 @@ def load(
         )
 
 
-def describe(loaded: "Loaded", full: bool) -> str:
-    lines = [f"{loaded.dataset}: {_outcome(loaded)}"]
+def describe(loaded: "Loaded | History", full: bool) -> str:
+    from farspan.client.history import History
+
+    if not isinstance(loaded, History):
+        return _describe_load(loaded, loaded.dataset, full)
+    lines = [_describe_load(each, f"{each.dataset}, {each.day}", full) for each in loaded.loads]
+    if loaded.columns_added:
+        lines.append(f"added {loaded.columns_added:,} items to the dataset")
+    if loaded.expired_lines:
+        lines.append(f"left out {loaded.expired_lines:,} lines of days before the window")
+    return "\n".join(lines) or f"{loaded.dataset}: there were no lines"
+
+
+def _describe_load(loaded: "Loaded", name: str, full: bool) -> str:
+    lines = [f"{name}: {_outcome(loaded)}"]
     if loaded.corrected:
         lines.append(f"this takes the place of what was loaded as {loaded.load_id} before")
     if loaded.erased_rows:

@@ -87,7 +87,7 @@ def submit(
         note(f"job {status.job} is submitted")
         _wait(profile, status.job, timeout_s, as_json)
     else:
-        show(status, as_json, _headline(status))
+        show(status, as_json, headline(status))
 
 
 @job_app.command("wait")
@@ -102,7 +102,7 @@ def wait_for(
 def show_status(job: str, profile: ProfileOption = None, as_json: JsonOption = False) -> None:
     """Show one job as this site sees it."""
     status = _client(profile).status(job)
-    show(status, as_json, _headline(status))
+    show(status, as_json, headline(status))
 
 
 @job_app.command("list")
@@ -132,7 +132,7 @@ def list_jobs(
 def cancel(job: str, profile: ProfileOption = None, as_json: JsonOption = False) -> None:
     """Stop a job at every site. It publishes nothing."""
     status = _client(profile).cancel(job)
-    show(status, as_json, _headline(status))
+    show(status, as_json, headline(status))
 
 
 @job_app.command("why")
@@ -188,7 +188,7 @@ def describe_state(status: JobStatus) -> str:
     return status.state
 
 
-def _headline(status: JobStatus) -> str:
+def headline(status: JobStatus) -> str:
     text = f"job {status.job}: {describe_state(status)}"
     if status.reason:
         text += f": {status.reason}"
@@ -204,16 +204,20 @@ def _headline(status: JobStatus) -> str:
 
 
 def _wait(profile: Path | None, job: str, timeout_s: float | None, as_json: bool) -> None:
+    status = JobsClient(connect_within(profile, timeout_s)).wait(job, timeout_s, narrator())
+    show(status, as_json, headline(status))
+    check_not_held_back(status)
+
+
+def check_not_held_back(status: JobStatus) -> None:
     """A version that readers do not get fails the command, so that a scheduler tells someone."""
-    status = JobsClient(connect_within(profile, timeout_s)).wait(job, timeout_s, _narrator())
-    show(status, as_json, _headline(status))
     if status.held_back:
         advice = "is held back until an admin runs `farspan version promote`"
         note(printable(f"version {status.version} {advice}: {'; '.join(status.held_back)}"))
         raise typer.Exit(EXIT_HELD_BACK)
 
 
-def _narrator() -> Callable[[JobStatus], None]:
+def narrator() -> Callable[[JobStatus], None]:
     """Notes each change of an unfinished job's state."""
     last = ""
 

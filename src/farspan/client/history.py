@@ -38,6 +38,15 @@ class History(Struct, frozen=True):
     readings: list[str]
 
 
+def ingest_any(
+    connection: Connection, dataset: str, data: Any, day_column: str | None = None, **options: Any
+) -> Loaded | History:
+    """A history if it has a `day_column`, and otherwise one load."""
+    if day_column is None:
+        return loading.ingest(connection, dataset, data, **options)
+    return ingest_history(connection, dataset, data, day_column=day_column, **options)
+
+
 def ingest_history(
     connection: Connection,
     dataset: str,

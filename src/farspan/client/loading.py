@@ -207,14 +207,14 @@ def try_out(client: RowsClient, dataset: str, staged: Staged, run: Run) -> None:
     """Raise what the site would, before anything is changed. Even new items stay for good."""
     if run.full and not len(staged):
         raise BadInput("a full load without a single row would remove every row")
-    doubt = _missing_rows(staged.sources) if run.correct else None
+    doubt = missing_rows(staged.sources) if run.correct else None
     if doubt or staged.width > staged.columns.count:
         load = client.begin_load(dataset, _request(client, dataset, staged, run), trial=True)
         if doubt and load.corrects and not load.committed:
             raise doubt
 
 
-def _missing_rows(sources: Sequence[Source]) -> BadInput | None:
+def missing_rows(sources: Sequence[Source]) -> BadInput | None:
     """Why the input may lack rows by mistake, which a correction would take back."""
     if empty := next((each.beside_empty for each in sources), ""):
         return may_have_failed(empty)

@@ -1,7 +1,7 @@
 """One object for everything that a program does at its site."""
 
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Self
+from typing import TYPE_CHECKING, Any, Self, overload
 
 from farspan.client.audit import AuditClient
 from farspan.client.connection import Connection
@@ -12,6 +12,7 @@ from farspan.client.rows import RowsClient
 from farspan.client.versions import CACHE_BYTES, PinnedVersion, VersionsClient
 
 if TYPE_CHECKING:
+    from farspan.client.history import History
     from farspan.client.loading import Loaded
 
 
@@ -25,11 +26,18 @@ class Client:
         self.versions = VersionsClient(self.connection)
         self.audit = AuditClient(self.connection)
 
-    def ingest(self, dataset: str, data: Any, **options: Any) -> "Loaded":
-        """Load files, matrices or tables. The options are those of `loading.ingest`."""
-        from farspan.client.loading import ingest
+    @overload
+    def ingest(self, dataset: str, data: Any, *, day_column: str, **options: Any) -> "History": ...
+    @overload
+    def ingest(self, dataset: str, data: Any, **options: Any) -> "Loaded": ...
+    def ingest(self, dataset: str, data: Any, **options: Any) -> "Loaded | History":
+        """Load files, matrices or tables. The options are those of `loading.ingest`.
 
-        return ingest(self.connection, dataset, data, **options)
+        With `day_column`, each day of its lines is a load, as `history.ingest_history` says.
+        """
+        from farspan.client.history import ingest_any
+
+        return ingest_any(self.connection, dataset, data, **options)
 
     def model(
         self,

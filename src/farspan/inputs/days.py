@@ -35,7 +35,7 @@ def days_of(column: pa.Array, where: Where) -> Days:
         where,
         lambda i: f"{texts[positions[i]].as_py()!r:.80} is not a day or a time such as {FORMS}",
     )
-    return days[positions]
+    return np.asarray(days[positions])
 
 
 def _from_text(texts: pa.Array) -> Days:
@@ -48,7 +48,8 @@ def _from_text(texts: pa.Array) -> Days:
     is_west = np.asarray(pc.equal(pc.struct_field(found, "sign").fill_null(""), "-"))
     ahead = np.where(is_west, -1, 1) * (60 * number("hours") + number("minutes"))
     shift = (60 * number("hour") + number("minute") - ahead) // (24 * 60)
-    return _dates(number("year"), number("month"), number("day")) + shift.astype("timedelta64[D]")
+    local = _dates(number("year"), number("month"), number("day"))
+    return np.asarray(local + shift.astype("timedelta64[D]"))
 
 
 def _from_numbers(texts: pa.Array) -> Days:

@@ -178,7 +178,7 @@ class Staged:
             indices, compact = np.zeros(0, np.int32), np.zeros(0, np.float32)
         else:
             indices, items = self.columns.of(source, entries)
-            compact = _checked_values(entries)
+            compact = checked_values(entries)
             content = fingerprint(hashes, indptr, items, compact, order)
         width = int(indices.max(initial=-1)) + 1 if self.columns.unknown_items != "refuse" else 0
         if self.columns.unknown_items == "skip" and width > self.columns.count:
@@ -304,7 +304,7 @@ def _begun(source: Source) -> tuple[Source, Iterator[Entries]]:
     return source, chain(list(islice(chunks, 2 * source.small)), chunks)
 
 
-def _checked_values(entries: Entries) -> NDArray[Any]:
+def checked_values(entries: Entries) -> NDArray[Any]:
     """As they are stored: none if all are 1, and float32 if that loses nothing."""
     values = entries.values
     if values.dtype != np.float32:

@@ -1,0 +1,187 @@
+"""`farspan nightly`: load one night's files, and compute the next version from them."""
+
+import os
+import re
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Literal, TypeVar
+
+import typer
+from typer import Argument, Option
+
+from farspan.cli.common import JsonOption, ProfileOption, connect, note, print_json
+from farspan.cli.ingest import (
+    UNKNOWN_HELP,
+    AnyDay,
+    DayColumn,
+    Full,
+    KeyPrefix,
+    Replay,
+    describe,
+    load,
+)
+from farspan.cli.jobs import Cap, check_not_held_back, headline, narrator
+from farspan.cli.options import ReadingOptions, SolverOptions, checked, grouped, parse_bytes
+from farspan.cli.units import parse_seconds
+from farspan.client.connection import Connection
+from farspan.client.jobs import JobsClient
+from farspan.errors import Forbidden, NotReady, Refused, Unavailable
+from farspan.inputs.options import UnknownItems
+from farspan.jobs.api import JobRequest, JobStatus
+
+if TYPE_CHECKING:
+    from farspan.client.history import History
+    from farspan.client.loading import Loaded
+
+PAUSES_S = (2, 10, 30, 60, 60, 60)  # between the attempts at a step that may yet succeed
+MOST_JOBS = 4
+NEW_JOB = "; submit a new "  # in the reason of a job that another could make up for
+
+T = TypeVar("T")
+app = typer.Typer()
+
+
+@app.command()
+@grouped
+def nightly(
+    *,
+    dataset: Annotated[str, Argument()],
+    folder: Annotated[str, Argument(help="A folder or URL. The files are in FOLDER/NIGHT.")],
+    night: Annotated[str, Argument(help="A date such as 2027-01-05. A window needs one.")],
+    model: Annotated[str, Argument(help="Also compute this model's next version.")] = "",
+    op: Annotated[
+        Literal["replace", "add"] | None,
+        Option(help="What to do to each row. Default: replace, or with --day-column, add."),
+    ] = None,
+    day_column: DayColumn = None,
+    any_day: AnyDay = False,
+    full: Full = False,
+    key_prefix: KeyPrefix = "",
+    replay: Replay = False,
+    unknown_items: Annotated[
+        UnknownItems | None, Option(help=f"{UNKNOWN_HELP} Default: add if allowed, else skip.")
+    ] = None,
+    reading: ReadingOptions,
+    settings: SolverOptions,
+    cap: Cap = None,
+    deadline: Annotated[str, Option(help="Refuse the job after this long.")] = "6h",
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Load and seal one night's files at this site. Given a model, also run the night's job.
+
+    It is safe to run again. If the night's files have changed, they take the place of the first.
+    Exit code 3: the job was refused. 4: its version is held back, so readers keep the last one.
+    """
+    request = model and checked(
+        JobRequest,
+        model=model,
+        settings=settings,
+        wait_for_seal=night,
+        cap_bytes=parse_bytes(cap) if cap else None,
+        deadline_s=parse_seconds(deadline),
+    )
+    with connect(profile) as connection:
+        loaded = _load_night(
+            connection,
+            dataset,
+            folder,
+            night,
+            unknown_items,
+            quiet=as_json,
+            op=op or ("add" if day_column else "replace"),  # two nights may share a day
+            day_column=day_column,
+            any_day=any_day,
+            full=full,
+            key_prefix=key_prefix,
+            replay=replay,
+            options=reading,
+        )
+        if not as_json:
+            print(describe(loaded, full) if loaded else f"sealed {night} of {dataset}", flush=True)
+        status = _run_job(JobsClient(connection), request, f"{model}-{night}") if request else None
+    if as_json:
+        print_json({"loaded": loaded, "job": status})
+    elif status:
+        print(headline(status))
+    if status:
+        check_not_held_back(status)
+
+
+def _load_night(
+    connection: Connection,
+    dataset: str,
+    folder: str,
+    night: str,
+    unknown_items: UnknownItems | None,
+    quiet: bool,
+    **options: object,
+) -> "Loaded | History | None":
+    """None if the night has no files, and is only sealed."""
+    from farspan.client.rows import RowsClient
+
+    rows, files = RowsClient(connection), f"{folder.rstrip('/')}/{night}"
+    if _has_no_files(Path(folder), Path(files)):
+        note(f"{files} has no files, so this site takes part with the rows that it has")
+        _persist(partial(rows.seal_if_whole, dataset, night))
+        return None
+    if not _persist(partial(rows.dataset, dataset)).window_days:
+        is_date = re.fullmatch(r"\d{4}-\d\d-\d\d", night) and not options["day_column"]
+        options["as_of"] = night if is_date else None
+    elif not options["day_column"]:
+        options["day"] = night
+    options |= {"load_id": night, "correct": True, "seal": night}
+    attempt = partial(load, connection, dataset, [files], quiet, **options)
+    try:
+        return _persist(partial(attempt, unknown_items=unknown_items or "add"))
+    except Forbidden:
+        if unknown_items:
+            raise
+    note("this profile may not add items here, so their entries will wait until someone does")
+    return _persist(partial(attempt, unknown_items="skip"))
+
+
+def _has_no_files(folder: Path, files: Path) -> bool:
+    """Whether the night has no folder, or an empty one.
+
+    All else is for `ingest` to judge: a success marker alone, an empty file, a half-written
+    export, a URL, or a `folder` that cannot be entered.
+    """
+    if not (os.path.isdir(folder) and os.access(folder, os.X_OK)):
+        return False
+    if not os.path.lexists(files):
+        return True
+    return os.path.isdir(files) and os.access(files, os.R_OK) and not os.listdir(files)
+
+
+def _run_job(jobs: JobsClient, request: JobRequest, name: str) -> JobStatus:
+    """The night's job stands unless rows have changed since.
+
+    An urgent erasure or a change of sites refuses the job that it meets, and another job may
+    overtake it. Each of those asks for a new one.
+    """
+    for left in reversed(range(MOST_JOBS)):
+        job = _persist(partial(jobs.submit, request, name, renew=True)).job
+        try:
+            status = _persist(partial(jobs.wait, job, on_status=narrator()))
+        except Refused as refusal:
+            if not (left and NEW_JOB in str(refusal)):
+                raise
+            note(str(refusal))
+            continue
+        if not (left and NEW_JOB in headline(status)):
+            break
+        note(headline(status))
+    return status
+
+
+def _persist(step: Callable[[], T]) -> T:
+    for pause_s in PAUSES_S:
+        try:
+            return step()
+        except (NotReady, Unavailable) as error:
+            note(f"{error}; trying again in {pause_s} s")
+            time.sleep(pause_s)
+    return step()
