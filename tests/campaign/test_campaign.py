@@ -8,8 +8,9 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from farspan.exposure import ledger
 from farspan.exposure.api import Standing
-from farspan.exposure.books import used_up
+from farspan.exposure.books import NO_DAY, Books
 from farspan.specs import COLD_ALLOWANCE
 from tests.campaign import broken, validators
 from tests.campaign.campaign import describe, judge, simulate
@@ -176,6 +177,8 @@ LIES: list[tuple[Callable, Callable[[Record], Event]]] = [
     (validators.errors_are_explicit, lambda r: replace(r.of(Put)[0], error="FarspanError")),
     (validators.heals, lambda r: Goal(what="a receipt", error="TimeoutError")),
     (validators.windows_are_whole, lambda r: replace(r.of(DayPut)[0], number=-1)),
+    (validators.windows_are_whole, lambda r: replace(r.of(DayPut)[0], error="BadInput")),
+    (validators.windows_are_whole, lambda r: replace(r.of(DayPut)[5], error=None)),
     (validators.windows_are_whole, _with_another_window),
     (validators.reruns_are_right, lambda r: replace(r.of(Night)[-1], kind="corrected")),
     (validators.reruns_are_right, lambda r: replace(r.of(Night)[-1], kind="again", k=99)),
@@ -214,7 +217,9 @@ def test_only_a_budget_that_jobs_have_used_up_excuses_a_refusal(
     job = max((c.manifest.job for c in facts.versions.values()), key=facts.job_spans.get)
     for name, plan in facts.plans.items():  # the recorded sites were open, and offered none
         facts.plans[name] = replace(plan, allowance=COLD_ALLOWANCE)
-    reason = str(used_up(False, spent, limit, None))
+    reason = str(
+        ledger.Ledger({"d": Books(paid={NO_DAY: spent})}, "d").used_up(ledger.Limit(limit), False)
+    )
     facts.endings[job] = replace(facts.endings[job], state="refused", reason=reason)
     assert excused != any("ended as refused" in finding for finding in validators.resumed(facts))
 

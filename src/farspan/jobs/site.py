@@ -73,6 +73,9 @@ class SiteServices:
         self.name = host.config.site
         self._table = host.log.table("jobs", Jobs, Command, Jobs(), apply)
         rows.catalogues.before_declaring = self.settle
+        rows.open_loss = lambda: any(
+            loss.since_us and not loss.settlement for loss in self.state.history.losses
+        )
         rows.catalogues.before_loading = self._await_owner
         self._started: tuple[int, float] | None = None
         host.keep_running("jobs.note_start", self._note_start)
@@ -94,8 +97,9 @@ class SiteServices:
 
         What the log has from before then may have come from a backup.
         """
-        self._started = self._started or (self.host.log.applied_time_us, monotonic())
-        return self._started
+        log = self.host.log
+        time_us, time_s = self._started = self._started or (log.applied_time_us, monotonic())
+        return max(time_us, log.restoring.state.replaced[1]), time_s
 
     async def await_check(self) -> None:
         """Just after a start, give the other sites a moment to show that this one is behind."""

@@ -1,6 +1,7 @@
 """Converts what earlier releases kept of loads and erasures."""
 
 from collections import defaultdict
+from collections.abc import Mapping
 from datetime import date
 
 from msgspec.structs import asdict, replace
@@ -9,7 +10,7 @@ from farspan.rows.api import BUCKETS, Load, LoadRequest, Receipt
 from farspan.rows.commands.base import Change
 from farspan.rows.legacy import progress, takeover
 from farspan.rows.legacy import state as former
-from farspan.rows.legacy.state import Erased, FormerLedger, FormerRemains, load_name_of
+from farspan.rows.legacy.state import FormerLedger, FormerRemains, load_name_of
 from farspan.rows.state import Bar, Ledger, Retirement, State, Writers
 from farspan.sitelog.table import Entry
 
@@ -23,8 +24,7 @@ class Upgrade(Change):
         for ledger in state.ledgers.values():
             _convert(state, ledger)
         for name, kept in state.remains.items():
-            bars = [_bar(each, each.batch_id) for each in kept.erased]
-            state.remains[name] = replace(kept, bars=bars, **asdict(FormerRemains()))
+            state.remains[name] = replace(kept, bars=bars_of(kept), **asdict(FormerRemains()))
         state.upgraded = True
 
 
@@ -53,12 +53,21 @@ def as_correction_of_half_done(ledger: Ledger, request: LoadRequest) -> LoadRequ
 
     An addition is known by its lines alone, since it needed no id then.
     """
+    if request.id in ledger.rerun_as:
+        request = replace(request, id=ledger.rerun_as[request.id], seen_index=None)
     for load_id, content in ledger.half_done.items():
         load = ledger.committed.get(load_id)
         same = load and (load.content, load.op, load.day) == ("", request.op, request.day)
-        if same and content == request.content and (request.op == "add" or request.id == load_id):
+        unused = request.op == "add" and request.id not in ledger.committed
+        if same and content == request.content and (unused or request.id == load_id):
             return replace(request, id=load_id, correct=True, seen_index=None)
     return request
+
+
+def note_rerun(ledger: Ledger, given_id: str | None, load_id: str) -> None:
+    """So that running it once more under the id that it was given adds nothing."""
+    if given_id and given_id != load_id:
+        ledger.rerun_as[given_id] = load_id
 
 
 def id_for_repeat(ledger: Ledger, erasure: Receipt) -> str:
@@ -70,9 +79,7 @@ def id_for_repeat(ledger: Ledger, erasure: Receipt) -> str:
 def _convert(state: State, ledger: Ledger) -> None:
     takeover.take_over(ledger)
     ids = {each.time_us: each.batch_id for each in ledger.receipts.values() if each.op == "erase"}
-    ledger.bars = [
-        _bar(e, e.batch_id or ids.get(e.first_us or e.time_us, "")) for e in ledger.erased
-    ]
+    ledger.bars = bars_of(ledger, ids)
     _record_unrecorded(ledger)
     names = {load.id: load.name or load.id for load in ledger.loads.values() if load.op != "erase"}
 
@@ -105,8 +112,10 @@ def _convert(state: State, ledger: Ledger) -> None:
     ledger.steps += 1  # a compaction that is under way lacks the fence of `newest`
 
 
-def _bar(erasure: Erased, batch_id: str) -> Bar:
-    return Bar(erasure.time_us, batch_id, "", erasure.marks)
+def bars_of(kept: FormerRemains, ids: Mapping[int, str] = {}) -> list[Bar]:
+    """`ids` are by stamp, for the erasures that did not keep their own."""
+    named = ((e, e.batch_id or ids.get(e.first_us or e.time_us, "")) for e in kept.erased)
+    return [Bar(each.time_us, name, "", each.marks) for each, name in named]
 
 
 def _record_unrecorded(ledger: Ledger) -> None:
