@@ -41,7 +41,7 @@ class Site:
 
     def loads(self):
         rows = self.client.rows
-        saved = (load.id for load in rows.loads("d") if rows.receipt("d", f"{load.id}:0"))
+        saved = (load.id for load in rows.loads("d") if load.committed)
         return [int(each.removeprefix("load-")) for each in saved]
 
     def fit(self):

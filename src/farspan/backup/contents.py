@@ -53,5 +53,5 @@ def relocate(
 def own_data(rows: State) -> Iterator[str]:
     """What a restore would destroy, and no other site has."""
     for name, ledger in rows.ledgers.items():
-        if ledger.receipts or ledger.segments or ledger.erased or ledger.quarantines:
+        if ledger.receipts or ledger.segments or ledger.bars or ledger.quarantines:
             yield f"loads or erasures of dataset {name}"

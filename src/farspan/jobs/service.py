@@ -18,7 +18,7 @@ from farspan.jobs.catch_up import CatchingUp
 from farspan.jobs.choices import Choices
 from farspan.jobs.declarations import Declarations
 from farspan.jobs.deletion import Forks, delete_dataset, delete_model
-from farspan.jobs.erasure_days import ErasureDays
+from farspan.jobs.erasure_days import ignore_erasure_days
 from farspan.jobs.extension import Extensions
 from farspan.jobs.inspector import Inspector
 from farspan.jobs.models import create_model, set_limits
@@ -68,7 +68,7 @@ class JobService:
         self._declarations = Declarations(site, runner)
         self.sites = SiteRoutes(site)
         Extensions(site, site.ask_leader)
-        self.erasure_days = ErasureDays(site, site.ask_leader)
+        ignore_erasure_days(site.host)
         CatchingUp(site)
         Renewal(site)
         Rivals(site)
