@@ -13,7 +13,7 @@ from farspan.cli.units import parse_seconds
 from farspan.client.operator import OperatorClient
 from farspan.errors import BadInput
 from farspan.jobs.api import Consent, Resume, SiteChange, Sites, iso_time
-from farspan.versions.api import Loss
+from farspan.versions.api import Loss, Settlement
 
 app = Typer()
 
@@ -69,15 +69,25 @@ def resume(
     reloaded: Annotated[
         bool, Option("--reloaded", help="Every lost load and erasure has been sent again.")
     ] = False,
-    accept_loss: Annotated[bool, Option("--accept-loss", help="Go on without them.")] = False,
+    accept_loss: Annotated[
+        bool, Option("--accept-loss", help="Go on without the lost loads.")
+    ] = False,
+    accept_lost_erasures: Annotated[
+        bool,
+        Option("--accept-lost-erasures", help="Go on although erased users may have come back."),
+    ] = False,
     note: Annotated[str, Option(help="For the record. Every site's readers see it.")] = "",
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Let this site take part in jobs again, after it was wiped or restored from a backup."""
+    """Let this site take part in jobs again, after it was wiped or restored from a backup.
+
+    It is refused while the other sites remember an erasure or readmission that is not repeated.
+    """
     if reloaded == accept_loss:
         raise BadInput("give either --reloaded or --accept-loss; every later manifest says which")
-    word = checked(Resume, rows="reloaded" if reloaded else "lost", note=note)
+    rows = "reloaded" if reloaded else "lost"
+    word = checked(Resume, rows=rows, note=note, accept_lost_erasures=accept_lost_erasures)
     _show_losses(OperatorClient(connect(profile)).resume(word), as_json)
 
 
@@ -105,13 +115,17 @@ def _show_sites(sites: Sites, as_json: bool) -> None:
     show(sites, as_json, f"sites: {', '.join(sites.members)}{changes}")
 
 
+def _words(word: Settlement) -> tuple[str, str, str]:
+    return word.rows + ", without some erasures" * word.lost_erasures, word.by, word.note
+
+
 def _show_losses(losses: list[Loss], as_json: bool) -> None:
     rows: list[list[object]] = [
         [
             loss.site,
             iso_time(loss.since_us) if loss.since_us else "its beginning",
             iso_time(loss.found_us),
-            *((s.rows, s.by, s.note) if (s := loss.settlement) else ("not settled", "", "")),
+            *(_words(loss.settlement) if loss.settlement else ("not settled", "", "")),
         ]
         for loss in losses
     ]

@@ -180,6 +180,7 @@ class Sites(Struct, frozen=True, kw_only=True):
     catching_up_with: list[str]  # members whose datasets and models this site has yet to copy
     told_until_us: dict[str, int]  # by member: how far it remembers this site's log
     disputes: list[Finding] = []  # over datasets and models that the sites do not share
+    lost_erasures: list[Finding] = []  # by dataset: what this site must repeat before it resumes
 
 
 class Resume(Spec, frozen=True, kw_only=True):
@@ -187,6 +188,7 @@ class Resume(Spec, frozen=True, kw_only=True):
 
     rows: Literal["reloaded", "lost"]
     note: Annotated[str, Meta(max_length=200)] = ""
+    accept_lost_erasures: bool = False  # go on although some have not been repeated
 
 
 def iso_time(time_us: int) -> str:
@@ -216,7 +218,7 @@ def loss_finding(loss: Loss) -> Finding:
         f"It may lack the rows that it acknowledged{after}"
         + (", and rows erased since then may be back" if after else ""),
         f"At site {loss.site}, send those loads and erasures again in their order, and run "
-        "`farspan site resume --reloaded`. To go on without them, run "
+        "`farspan site resume --reloaded`. To go on without the loads, run "
         "`farspan site resume --accept-loss` there.",
     )
 

@@ -11,6 +11,7 @@ from farspan.failpoints import failpoint
 from farspan.jobs import repair
 from farspan.jobs.commands import Ask, CatchUp, Disown, Fetched, Recollect, Redeliver
 from farspan.jobs.declarations import PIECE_TIMEOUT_S
+from farspan.jobs.erasure_memory import ErasureMemory
 from farspan.jobs.protocol import Directive, Inventory, VersionName
 from farspan.jobs.site import LONGEST_PAUSE_S, RETRY_S, SiteServices
 from farspan.jobs.state import Job
@@ -32,8 +33,9 @@ logger = logging.getLogger(__name__)
 class CatchingUp:
     """Runs on the leader, and is idle unless the jobs table says that something is missing."""
 
-    def __init__(self, site: SiteServices) -> None:
+    def __init__(self, site: SiteServices, erasures: ErasureMemory) -> None:
         self._site = site
+        self._erasures = erasures
         self._copying = asyncio.Lock()  # so that only one site sends each catalogue
         site.serve(INVENTORY, self._inventory)
         site.serve(EXPOSURE, lambda _peer, _request: site.engine.budget.testify())
@@ -74,6 +76,7 @@ class CatchingUp:
                         await step(peer, dataset)
                 except (Conflict, Forbidden) as error:  # its owner's next declaration reports this
                     logger.warning("site %s has another dataset %s: %s", peer, dataset.name, error)
+        await self._erasures.recall(peer)
         witnessed = await site.border.call(peer, EXPOSURE, None)
         await site.engine.budget.recover(witnessed, bool(site.state.history.open_loss()))
         jobs = (site.state.open | site.state.closed).items()

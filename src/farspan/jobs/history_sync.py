@@ -93,7 +93,7 @@ class HistorySync:
         site = self._site
         datasets = [(d, site.rows.last_change_us(d.name)) for d in site.rows.datasets()]
         ledgers = site.rows.store.state.ledgers.values()
-        seals = [next(reversed(ledger.seals.values()), 0) for ledger in ledgers]
+        seals = [(next(reversed(each.seals.values()), 0), len(each.bars)) for each in ledgers]
         state, confirmed = site.state, (seals, [each() for each in site.host.log.confirmed])
         paid_job = site.engine.budget.enforced and next(reversed(state.closed), None)
         models, losses = dict(state.models), state.history.losses

@@ -18,7 +18,7 @@ from farspan.jobs.catch_up import CatchingUp
 from farspan.jobs.choices import Choices
 from farspan.jobs.declarations import Declarations
 from farspan.jobs.deletion import Forks, delete_dataset, delete_model
-from farspan.jobs.erasure_days import ignore_erasure_days
+from farspan.jobs.erasure_memory import ErasureMemory
 from farspan.jobs.extension import Extensions
 from farspan.jobs.inspector import Inspector
 from farspan.jobs.models import create_model, set_limits
@@ -66,10 +66,10 @@ class JobService:
         runner = JobRunner(site)
         admission, inspector = Admission(site, runner), Inspector(site, runner)
         self._declarations = Declarations(site, runner)
-        self.sites = SiteRoutes(site)
+        erasures = ErasureMemory(site)
+        self.sites = SiteRoutes(site, erasures)
         Extensions(site, site.ask_leader)
-        ignore_erasure_days(site.host)
-        CatchingUp(site)
+        CatchingUp(site, erasures)
         Renewal(site)
         Rivals(site)
         Choices(site)

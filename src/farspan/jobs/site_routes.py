@@ -10,6 +10,7 @@ from farspan.errors import BadInput, Conflict, NotReady
 from farspan.jobs.agreement import disputes
 from farspan.jobs.api import Consent, Resume, SiteChange, Sites
 from farspan.jobs.commands import Forfeit, GiveConsent, Settle, WithdrawConsent
+from farspan.jobs.erasure_memory import ErasureMemory
 from farspan.jobs.membership_sync import SHOW
 from farspan.jobs.site import SiteServices
 from farspan.rows import expiry
@@ -23,8 +24,9 @@ CATCH_UP_WAIT_S = 10.0
 class SiteRoutes:
     """Any node answers them."""
 
-    def __init__(self, site: SiteServices) -> None:
+    def __init__(self, site: SiteServices, erasures: ErasureMemory) -> None:
         self._site = site
+        self._erasures = erasures
         route = site.host.api.route
         route("GET", "/v1/sites", "submitter", self._list_sites)
         route("POST", "/v1/sites/consent", "admin", self._consent)
@@ -45,6 +47,7 @@ class SiteRoutes:
             catching_up_with=site.state.unasked,
             told_until_us={peer: history.told_to(peer).confirmed.time_us for peer in site.peers},
             disputes=list(disputes(site)),
+            lost_erasures=list(self._erasures.missing()),
         )
 
     def losses(self) -> list[Loss]:
@@ -104,10 +107,13 @@ class SiteRoutes:
         await site.host.log.sync()
         await wait_at_most(site.host.log.until(lambda: not site.state.unasked), CATCH_UP_WAIT_S)
         last_changes_us = {d.name: site.rows.last_change_us(d.name) for d in site.rows.datasets()}
-        settlement = Settlement(resume.rows, who(request), resume.note)
+        site.state.check_caught_up()
+        missing = list(self._erasures.missing())
+        if missing and not resume.accept_lost_erasures:
+            raise Conflict(f"{'; '.join(each.cause for each in missing)}. {missing[0].advice}")
+        settlement = Settlement(resume.rows, who(request), resume.note, lost_erasures=bool(missing))
         first_days = await self._expired_early(resume)
         if first_days:  # in this order, a repeat finds the loss open, or the days revived
-            site.state.check_caught_up()
             await site.propose(Forfeit(site.name, refuses=False))
         for dataset, first_day in first_days.items():
             await site.rows.store.table.propose(Revive(dataset, first_day - timedelta(1)))

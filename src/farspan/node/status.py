@@ -135,6 +135,7 @@ class Status:
             stored_bytes=held.stored_bytes,
             short_of_copies=held.short_of_copies,
             unreadable=held.unreadable,
+            overdue_erasures=[erasure for erasure in held.erasures if erasure.overdue],
             exposure=self._jobs.site.engine.budget.standing(name),
         )
 

@@ -9,6 +9,7 @@ from farspan.exposure.api import Standing
 from farspan.jobs.api import JobStatus, Sites
 from farspan.jobs.checkup import Checkup
 from farspan.node.api import Health
+from farspan.rows.api import Erasure
 from farspan.versions.api import Loss, VersionSummary
 
 NodeState = Literal["up", "draining", "not ready", "down"]
@@ -33,6 +34,7 @@ class DatasetStatus(Struct, frozen=True, kw_only=True):
     stored_bytes: int  # of one copy
     short_of_copies: int  # files
     unreadable: int
+    overdue_erasures: list[Erasure] = []  # whose rows may be on a disk after their deadline
     exposure: Standing | None = None  # None: the site's policy is open
 
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from farspan.jobs.api import loss_finding
+from farspan.jobs.api import iso_time, loss_finding
 from farspan.jobs.checkup import parted
 from farspan.node.status_api import NodeStatus, Problem, SiteStatus
 from farspan.placement import MIN_COPIES, Placement
@@ -20,7 +20,7 @@ DAY_S = 86_400
 def find_problems(status: SiteStatus) -> list[Problem]:
     problems = [*_of_site(status), *_of_links(status), *_of_data(status), *_of_jobs(status)]
     problems += [*_of_federation(status), *_of_disks(status), *_of_local_links(status)]
-    problems += [*_of_budgets(status), *_of_survival(status)]
+    problems += [*_of_erasures(status), *_of_budgets(status), *_of_survival(status)]
     for node in status.nodes:
         problems += _of_node(status, node)
     return sorted(problems, key=lambda problem: problem.severity != "critical")
@@ -55,6 +55,8 @@ def _of_federation(status: SiteStatus) -> Iterator[Problem]:
     if peers := ", ".join(sites.catching_up_with):
         cause = f"site {status.site} has yet to copy the datasets and models that {peers} knows"
         yield Problem("warning", status.site, cause, "Wait before you load rows or submit here.")
+    for finding in sites.lost_erasures:
+        yield Problem("critical", finding.subject, finding.cause, finding.advice)
     for finding in sites.disputes:
         yield Problem("warning", finding.subject, finding.cause, finding.advice)
     for pending in sites.pending:
@@ -188,6 +190,25 @@ def _of_data(status: SiteStatus) -> Iterator[Problem]:
             cause = f"part of {subject} is short of copies on nodes that are up"
             advice = "The site copies it again by itself. Stop no other node until then."
             yield Problem("warning", subject, cause, advice)
+
+
+def _of_erasures(status: SiteStatus) -> Iterator[Problem]:
+    for dataset in (each for each in status.datasets if each.overdue_erasures):
+        first, *others = sorted(dataset.overdue_erasures, key=lambda each: each.deadline_us)
+        cause = f"erasure {first.batch_id} of dataset {dataset.name} is overdue"
+        cause += f" since {iso_time(first.deadline_us)}" + f", with {len(others)} more" * bool(
+            others
+        )
+        if first.rewritten:
+            nodes = ", ".join(first.waiting_for)
+            cause += f": its rows may still be on the disk of node {nodes}"
+            advice = f"Start node {nodes}, or remove it and wipe its disk."
+        else:
+            cause += ": the files that hold its rows have yet to be rewritten"
+            advice = (
+                f"Start the nodes that are down, and see `farspan dataset show {dataset.name}`."
+            )
+        yield Problem("critical", f"dataset {dataset.name}", cause, advice)
 
 
 def _of_budgets(status: SiteStatus) -> Iterator[Problem]:

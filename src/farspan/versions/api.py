@@ -41,6 +41,7 @@ class Settlement(Struct, frozen=True):
     by: str
     note: str = ""
     time_us: int = 0
+    lost_erasures: bool = False  # the site went on without some, so erased users may be back
 
 
 class Loss(Struct, frozen=True, kw_only=True):

@@ -1,0 +1,147 @@
+"""A site that has lost erasures or readmissions resumes only once it has repeated them."""
+
+import random
+from datetime import date
+
+import pytest
+
+from farspan.errors import Conflict
+from farspan.jobs import erasure_memory
+from farspan.jobs.api import Resume
+from farspan.jobs.erasure_order import SEALED_BYTES, Note, lost_of, unrepeated
+from farspan.rows.state import Bar
+from tests.jobs.stage import on_stage
+from tests.support.site import eventually
+
+DAY, SECRET = date(2026, 1, 2), bytes(32)
+
+
+def remembered(stage, at, of="b"):
+    heard = stage.services(at).jobs.sites._erasures._table.state.heard
+    return [note for notes in heard.get(of, {}).values() for note in notes]
+
+
+async def told(stage, count):
+    await eventually(lambda: [len(remembered(stage, at)) for at in "ac"] == [count] * 2, 60)
+
+
+async def lose(stage):
+    known = len(stage.table("b").history.losses)
+    await stage.lose("b")
+    table = lambda: stage.table("b")  # noqa: E731
+    await eventually(lambda: len(table().history.losses) > known and not table().unasked, 60)
+
+
+def resume(stage, rows="reloaded", **options):
+    return stage.operator["b"].resume(Resume(rows=rows, **options))
+
+
+@on_stage()
+async def test_a_restored_site_names_a_lost_erasure_and_resumes_once_it_is_repeated(stage):
+    rows = stage.rows["b"]
+    await rows.erase("d", ["old"], batch_id="kept")
+    await stage.back_up("b")
+    await rows.erase("d", ["first", "other"], batch_id="gdpr-42")
+    await told(stage, 2)
+    await lose(stage)
+    for word in "reloaded", "lost":
+        with pytest.raises(Conflict, match="dataset d: erasure gdpr-42 of 2 keys, made at 20"):
+            await resume(stage, word)
+    assert "gdpr-42" in (await stage.operator["b"].sites()).lost_erasures[0].cause
+    await rows.erase("d", ["first"], batch_id="gdpr-42")
+    with pytest.raises(Conflict, match="gdpr-42"):
+        await resume(stage)
+    await rows.erase("d", ["other", "first"])
+    await resume(stage)
+    manifest = await stage.commit("j")
+    assert manifest.solution.rows == 2 and not manifest.losses[0].settlement.lost_erasures
+
+
+@on_stage()
+async def test_a_readmission_must_be_repeated_in_its_place(stage):
+    rows = stage.rows["b"]
+    await stage.back_up("b")
+    await rows.erase("d", ["u"])
+    await rows.readmit("d", ["u"], DAY, "back")
+    await rows.erase("d", ["u", "v"], batch_id="again")
+    await told(stage, 3)
+    for _ in range(2):  # what it then sends in the wrong order must not be remembered as right
+        await lose(stage)
+        await rows.erase("d", ["u"])
+        await rows.erase("d", ["u", "v"])
+        with pytest.raises(Conflict, match=f"d: readmission back of 1 key from {DAY}.*; erasure"):
+            await resume(stage)
+        await rows.readmit("d", ["u"], DAY)
+        with pytest.raises(Conflict, match="d: erasure again of 2 keys"):
+            await resume(stage)
+    await rows.erase("d", ["u", "v"])
+    await resume(stage)
+
+
+@on_stage()
+async def test_a_wiped_site_can_only_count_them(stage):
+    for key in "uv":
+        await stage.rows["b"].erase("d", [key])
+    await told(stage, 2)
+    await lose(stage)
+    for key, left in zip("uv", "21", strict=True):
+        with pytest.raises(Conflict, match=f"dataset d: {left}, which a wiped site can only count"):
+            await resume(stage)
+        await stage.rows["b"].erase("d", [key])
+    await resume(stage)
+
+
+@on_stage()
+async def test_going_on_without_one_is_recorded_and_not_asked_again(stage):
+    await stage.back_up("b")
+    await stage.rows["b"].erase("d", ["first"])
+    await told(stage, 1)
+    await lose(stage)
+    await resume(stage, accept_lost_erasures=True)
+    assert (await stage.commit("j")).losses[0].settlement.lost_erasures
+    await told(stage, 0)
+    await lose(stage)
+    await resume(stage)
+
+
+@on_stage()
+async def test_a_site_that_has_forgotten_them_is_told_again_in_pages(stage, monkeypatch):
+    monkeypatch.setattr(erasure_memory, "NOTES_A_CALL", 2)
+    for key in "uvwxy":
+        await stage.rows["b"].erase("d", [key], batch_id=f"erase-{key}")
+    await stage.rows["b"].erase("d", ["u"])  # which changes nothing
+    await told(stage, 5)
+    notes = remembered(stage, "a")
+    assert {len(note) for note in notes} == {SEALED_BYTES} and b"erase" not in b"".join(notes)
+    await stage.lose("a")
+    await eventually(lambda: remembered(stage, "a") == notes, 60)
+
+
+def outcome(bars):
+    """By key: the day from which it is admitted, or None while it is erased."""
+    days = {}
+    for bar in bars:
+        days |= {key: bar.from_day for key in bar.marks if key in days or not bar.from_day}
+    return days
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_once_nothing_is_missing_every_key_is_as_it_was(seed):
+    """An operator repeats steps at random, and now and then the first one that is named."""
+    rng = random.Random(seed)
+
+    def step(time_us):
+        keys, day = bytes(sorted(rng.sample(range(4), 2))), rng.choice([None, None, DAY, date.max])
+        return Bar(time_us, "id", f"{keys.hex()} {day}", keys, day, 2)
+
+    for _ in range(50):
+        past = [Bar(1, "all", "all", bytes(range(4))), *map(step, range(2, 12))]
+        bars = past[: rng.randrange(1, 11)]
+        gone = {bar.digest: bar for bar in past[len(bars) :]}
+        lost = lost_of([Note.of(bar).sealed(SECRET) for bar in past], bars, SECRET)
+        for time_us in range(100, 1000):
+            if not (missing := unrepeated(lost, bars)):
+                break
+            bar = gone[missing[0].digest if rng.random() < 0.8 else rng.choice(list(gone))]
+            bars.append(Bar(time_us, "new", bar.digest, bar.marks, bar.from_day, 2))
+        assert not missing and outcome(bars) == outcome(past)
