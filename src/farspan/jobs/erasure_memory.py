@@ -4,6 +4,7 @@ While a site has no open loss, each other site keeps a copy of its notes. After 
 changes nothing there until it has resumed, and it resumes only once it has repeated what it lost.
 """
 
+import asyncio
 import logging
 import secrets
 from bisect import bisect_right
@@ -13,7 +14,7 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct
 
 from farspan.concurrency import Backoff, together
-from farspan.errors import FarspanError
+from farspan.errors import FarspanError, Unavailable
 from farspan.jobs import erasure_order
 from farspan.jobs.api import Finding, iso_time
 from farspan.jobs.erasure_order import SEALED_BYTES, Lost, Note
@@ -157,9 +158,16 @@ class ErasureMemory:
         return self._table.state.heard.get(peer, {}).get(dataset, [])
 
     async def _run(self) -> None:
-        if not self._table.state.secret:
-            await self._table.propose(_Draw(secrets.token_bytes(KEY_BYTES)))
-        await together(map(self._keep_told, self._site.host.config.peers))
+        await together([self._keep_secret(), *map(self._keep_told, self._site.host.config.peers)])
+
+    async def _keep_secret(self) -> None:
+        """A restore may replace the table with one that has none."""
+        while True:
+            await self._site.host.log.until(lambda: not self._table.state.secret)
+            try:
+                await self._table.propose(_Draw(secrets.token_bytes(KEY_BYTES)))
+            except Unavailable:
+                await asyncio.sleep(RETRY_S)
 
     async def _keep_told(self, peer: str) -> None:
         site, backoff = self._site, Backoff(RETRY_S, LONGEST_PAUSE_S)
@@ -186,7 +194,8 @@ class ErasureMemory:
         """Only a site whose past the other has found whole may overrule what that remembers."""
         site = self._site
         doubt = site.may_be_restored() or self._unsettled_us() or site.state.unasked
-        return site.agrees(peer) and peer not in site.unchecked_by() and not doubt
+        checked = site.agrees(peer) and peer not in site.unchecked_by()
+        return checked and bool(self._table.state.secret) and not doubt
 
     def _covered(self, bars: list[Bar], peer: str) -> int:
         """How many precede the mark that the other site has. So it would notice their loss."""
