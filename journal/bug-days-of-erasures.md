@@ -31,3 +31,5 @@ A finished search is now logged, and the next one needs another mended day.
 - **Cost.** Other sites learn an erasure's time, which its message's arrival mostly showed before. A repeat with `--as-of` reads the rows since. During an unsettled loss, or within
   5 s of a node's start while a site is away, an erasure takes up to 6 s longer.
 - **What is left.** `--as-of` is still needed if a site has lost both its folders and its nodes' keys, or while all others are away.
+
+The other sites no longer keep the days of erasures, but [their order](lost-erasures.md).
