@@ -93,12 +93,11 @@ class HistorySync:
         site = self._site
         datasets = [(d, site.rows.last_change_us(d.name)) for d in site.rows.datasets()]
         ledgers = site.rows.store.state.ledgers.values()
-        seals = [next(reversed(ledger.seals.values()), 0) for ledger in ledgers]
+        seals = [(next(reversed(each.seals.values()), 0), len(each.bars)) for each in ledgers]
         state, confirmed = site.state, (seals, [each() for each in site.host.log.confirmed])
         paid_job = site.engine.budget.enforced and next(reversed(state.closed), None)
         models, losses = dict(state.models), state.history.losses
-        repeats = dict(state.repeats)
-        return datasets, repeats, confirmed, models, paid_job, losses, self._view_for(peer)
+        return datasets, confirmed, models, paid_job, losses, self._view_for(peer)
 
     def _has_untold_rows(self, peer: str) -> bool:
         rows, told_us = self._site.rows, self._site.state.history.told_to(peer).confirmed.time_us
