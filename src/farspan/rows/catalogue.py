@@ -31,7 +31,6 @@ from farspan.rows.state import Deletion, File, Ledger, Piece
 from farspan.rows.store import Store
 from farspan.rows.texts import Texts, offsets_of
 from farspan.specs import MAX_COLUMNS, new_id
-from farspan.steady import Instant
 
 CACHED_S = 300.0  # how long names stay in memory after their last use
 
@@ -78,10 +77,6 @@ class Names:
         return pairs
 
 
-async def _nothing(*_: object) -> None:
-    pass
-
-
 class Catalogues:
     def __init__(self, store: Store) -> None:
         self._store = store
@@ -93,10 +88,6 @@ class Catalogues:
         self._awaited_columns: dict[str, tuple[str, NDArray[np.int32]]] = {}  # by piece's file
         self.before_declaring: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
         """Returns once this site knows what it can of the other sites' declarations."""
-        self.before_loading: Callable[[Dataset], Awaitable[None]] = _nothing
-        """Likewise of the owner's deletions."""
-        self.after_loading: Callable[[Dataset, Instant], Awaitable[None]] = _nothing
-        """Before a request that began then is confirmed. A repeat may have logged nothing."""
 
     async def set_width(self, name: str, columns: int, window_days: int | None = None) -> Dataset:
         """Declare a dataset of integer columns, or widen it. It never narrows."""

@@ -108,8 +108,6 @@ def add_routes(rows: "RowService") -> None:
     async def loadable(request: web.Request, dataset: str) -> int | None:
         """As `generation`, for a request that would be lost with a deleted dataset."""
         if rows.has_dataset(dataset):
-            await catalogues.before_loading(rows.dataset(dataset))
-        if rows.has_dataset(dataset):
             rows.check_wanted(rows.dataset(dataset))
         return await generation(request, dataset)
 
@@ -229,9 +227,10 @@ def add_routes(rows: "RowService") -> None:
         async with loading(request, dataset):
             return await rows.commit(dataset, load_id, ticket)
 
-    @route("PUT", "/readmissions/{batch}", "loader")
+    @route("PUT", "/readmissions/{id}", "loader")
     async def readmit(request: web.Request, dataset: str) -> object:
-        own_id, from_day = _batch_id(request), query(request, _ReadmitQuery).from_day
+        own_id = str(path_value(request, "id", BatchId))
+        from_day = query(request, _ReadmitQuery).from_day
         if (keys := await read_batch(request)).entries:
             raise BadInput(f"a readmission has keys only, but this has {keys.entries} entries")
         async with loading(request, dataset) as meant:
