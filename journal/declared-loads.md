@@ -1,0 +1,77 @@
+# A load is declared, and commits at once
+
+## The problem
+
+Up to 0.4.0 a load's batches counted one by one, and a load without an id was recognised from samples of its lines, hashes of its files and their
+paths. Most known ways to lose or double rows came from that. Each fix added a guess, and `rows/` grew from 3,300 to 9,000 lines. A half-done load
+needed guards at every batch, held seals, and a correction that read the dataset and wrote the old rows back.
+
+The site cannot know whether the same lines are a retry or a second addition. Its caller can. Delta Lake and etcd ask the caller too.
+
+## The rule
+
+A job sees all of a load or none. The same id with the same lines loads once, other lines need `--correct`, and an addition needs an id.
+`BeginLoad` records the fingerprint and the bounds. `StageBatch` names a stored file that no cut reads. `CommitLoad` gives all files one stamp.
+No file changes its format, since a batch's stamp was only ever in the log.
+
+A beginning has a random ticket, and not the index of its entry: a restored log uses its indexes again, and a loader that outlived the restore
+could then stage into another load.
+
+## Where a staged batch lies
+
+| option | result |
+| --- | --- |
+| Files that span all slots, as before | A shard asks every file for a page. An erasure cannot tell which staged files may have its key. |
+| **The loader splits by the store's key hash, and a file spans only its batch's slots** | Chosen. A shard or a key touches only the files over it. |
+
+That is also the layout in which a night's changes can be merged into folded rows range by range, so the data folder need not change again for it.
+The price is that a load of an earlier release with several batches can no longer repair a lost file, since its rerun splits elsewhere.
+
+## Corrections without a window
+
+| option | result |
+| --- | --- |
+| Read the dataset and write the older rows back, as before | 111 lines, many steps, and jobs saw the state between them. It could not take an addition back. |
+| Retire the load's files | It ends when they are joined or compacted, which for a small load can be within seconds. |
+| **Retire the load's stamp** | Chosen. A reader skips records with that stamp, wherever compaction has moved them. |
+
+Compaction keeps a fence before the newest named load, so a correction has no time limit. It keeps a retired stamp between two fences while a cut
+reads it, and then drops its records. Erasure records are never skipped: an earlier release's load has a range of stamps, and an erasure may lie in it.
+Only the newest writer can be corrected, since later additions would be summed with rows that are no longer there.
+With a window, a correction replaces its day, as before.
+
+## Full loads
+
+A full load drops what is older than its beginning, so an event that arrives while it runs is kept. Compaction has a fence there from the beginning on.
+By that rule alone, two full loads that overlap would leave the union of their rows, which neither caller meant. Dropping up to the other's commit
+would lose the events in between. So the first to commit drops the other, which must begin again.
+
+## Seals
+
+A label needed a list of half-done loads, handed on from load to correction. Now it counts unless an open load for it began after its last sealing.
+That is worked out from the open loads, so nothing can be left behind: when a load is replaced or dropped, its hold goes with it.
+
+## A day outside the window
+
+The first version refused by the site's own clocks. The fault campaign then lost a night: one site's clocks had leapt 30 days, and its loader gave up on
+exit code 2. Believing every recent leap would instead take useless days whenever all clocks are set. So a day that looks too old is put to the other sites,
+and is refused only if it is too old for every site's clocks and every unfinished job. While a site is silent, this one's time counts, less its leap.
+The check is at the beginning only, so that a load does not fail at midnight.
+
+## 250,000 batches
+
+FIGURES
+
+## Checks
+
+`rows/invariants.py` says what holds of the table, and tests check it after every entry. `tests/rows/test_table.py` applies random entries, each also
+twice and to a copy that has been through a checkpoint, against a plain model. `test_history.py` does so with real files, compaction and pinned cuts.
+
+One wrong guess: a rerun of committed lines was first taken for no change at all. But it says that those lines are the newest, and a slower run that had
+read a bad export earlier then corrected it. A rerun now counts as its id's latest run.
+
+## Limits
+
+- Nothing tells a second addition of the same lines under a new id from a mistake. That is the caller's word.
+- If both copies of a merged file are lost, and a corrected load went into it, no rerun repairs it, since nobody has the first lines.
+  A backup or a full load does.

@@ -1,0 +1,39 @@
+# An erased key stays out until it is readmitted
+
+## The problem
+
+Up to 0.4.0, lines that were newer than an erasure brought its user back. The site dated lines by `--as-of`, file times, Delta logs and earlier loads, and
+needed ways to mend wrong dates. With the documented cron line, a user who was erased today came back tonight, from a file that was written before the
+erasure. A Delta table did the same after Spark's `REORG`, or after 1,000 commits. Every known issue of erasures came from dating.
+
+No date of a file says whether a user has agreed again. Only the operator knows.
+
+## The rule
+
+An erasure has no date, and bars its keys from every load. A readmission names keys and a day, and admits loads of that day or later. The last of them
+that has a key decides. An undated load never brings a user back, since it may be any old export. Readmitting a key that was never erased changes nothing:
+otherwise it would start to keep that user out of undated loads.
+
+The log keeps 7 bytes a key. An erasure lists only the keys that are not barred yet, so a list that is erased every night is kept once. The earlier form
+moved keys to the newest erasure instead. That changed what an old batch would have left out, and so its digest when it is sent again for a repair.
+
+## Staged batches
+
+A staged file must not outlive an erasure of one of its keys, and a commit must hold just what the bars allow at its stamp.
+
+| option | result |
+| --- | --- |
+| Add an erasure record after the load, at its commit | The rows stay in staged files past the erasure's deadline. |
+| Send back every staged batch whose range has a key | A load of ten batches loses one to each erasure, and never ends under a steady stream of them. |
+| **Read those batches first, and send back the ones that have a key** | Chosen. Batches that were staged since the reading go back too. |
+
+If that reading fails or takes over 4 s, all batches near the keys go back, so an erasure never waits for a load.
+
+## How many keys were found
+
+Erasing a mistyped key, or at the wrong site, used to print that one row was done. The erasure now reads the pages over its keys, and counts those with rows.
+It waits 4 s for that at most, and then reports null, since an erasure must go through while files are unreadable.
+
+## What it costs
+
+A returning user needs a call. A matrix's row numbers are keys too, so an erased number stays out of later matrices.
