@@ -13,10 +13,7 @@ from farspan.rows.commands.base import Change, add_file, check_fresh, keep_newes
 from farspan.rows.commands.upkeep import Drop, Forget
 from farspan.rows.expiry import start_us
 from farspan.rows.legacy import erasures, guards, progress, seals, takeover
-from farspan.rows.legacy.state import (
-    Erased,
-    Load,
-)
+from farspan.rows.legacy.state import Erased, Load
 from farspan.rows.state import (
     FOREVER_US,
     KEPT_RECEIPTS,
@@ -146,9 +143,7 @@ class Record(Change):
             index, time_us = load.progress.last_index, load.progress.last_us
         elif trace := forgotten.find(ledger, self.batch_id):
             if not trace.is_of(self.file.digest, self.day):
-                raise Conflict(
-                    f"batch id {self.batch_id} of dataset {self.dataset} is taken by other content"
-                )
+                raise Conflict("its id is taken by other content")
             index, time_us = trace.index, trace.time_us
         else:
             return None
@@ -172,10 +167,7 @@ class Record(Change):
             return None
         first_us = self._first_us(ledger, self.full_from, load)
         if self._has_folded_adds(ledger, first_us):
-            raise Conflict(
-                f"entries that were added since batch {self.full_from} are already summed with "
-                "older rows; send the full load again, under new ids"
-            )
+            raise Conflict("added entries are already summed with older rows")
         return first_us
 
     def _first_us(self, ledger: Ledger, full_from: str, load: Load | None) -> int:
@@ -185,10 +177,7 @@ class Record(Change):
             return first.time_us
         if (trace := forgotten.find(ledger, full_from)) and trace.is_of_day(self.day):
             return trace.time_us
-        raise NotFound(
-            f"the full load cannot start at batch {full_from}: dataset {self.dataset} "
-            f"has no such batch{f' of {self.day}' if self.day else ''}"
-        )
+        raise NotFound("the full load has no such first batch")
 
     def _has_folded_adds(self, ledger: Ledger, first_us: int) -> bool:
         receipts = ledger.receipts.values()

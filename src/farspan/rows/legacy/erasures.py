@@ -11,13 +11,7 @@ from farspan.rows import forgotten
 from farspan.rows.api import Receipt
 from farspan.rows.erasures import MARK_BYTES, packed, unpacked
 from farspan.rows.expiry import day_of, start_us
-from farspan.rows.legacy.state import (
-    UNDO,
-    Erased,
-    FormerRemains,
-    load_id_of,
-    origin_id,
-)
+from farspan.rows.legacy.state import UNDO, Erased, FormerRemains, load_id_of, origin_id
 from farspan.rows.state import FOREVER_US, Ledger
 
 MANY_KEYS = 1000  # from here on, an erasure is worth a search for its keys in earlier ones
@@ -84,10 +78,7 @@ def check_may_move(ledger: Ledger, own: list[Erased], day: date) -> None:
     stamps -= {each.time_us for each in own}
     for other in ledger.erased:
         if other.time_us in stamps and other.day and other.day > day:
-            raise Conflict(
-                f"erasure {other.batch_id or 'of an earlier release'} covers some of the same keys "
-                f"up to {other.day}; if its day is wrong too, mend that one first"
-            )
+            raise Conflict("an earlier erasure covers some of the same keys")
 
 
 def records_of(ledger: Ledger, receipt: Receipt) -> list[Erased]:

@@ -169,25 +169,10 @@ class Begin(Change):
         if former_id and any(load_id_of(each) == former_id for each in ledger.receipts.values()):
             return progress.with_receipts(replace(new, id=former_id), ledger.receipts.values())
         for each in self._sharing(ledger, new):
-            if each.progress.first_us and each.progress.unsent and not each.progress.stopped:
-                raise Conflict(
-                    f"load {each.id} of dataset {self.dataset} has added part of an earlier "
-                    "version of these files, and is unfinished; run it again on the lines that it "
-                    "had, and then name only what is new; if those are gone, but these files have "
-                    "all lines of their users, load them with --op replace"
-                )
             if each.progress.first_us:
-                raise Conflict(
-                    f"load {each.id} of dataset {self.dataset} has added some of these files, "
-                    "or an earlier version of one; name only what is new, or to add all of "
-                    "it again, give the load an --id"
-                )
-        if self.all_days and new.day and (other := self._grown_from(ledger, new)):
-            raise Conflict(
-                f"load {other.id} of dataset {self.dataset} has added an earlier version of these "
-                f"files to {other.day}; name only what is new, or to add all of it again, give "
-                "the load an --id"
-            )
+                raise Conflict("another load has added some of these files")
+        if self.all_days and new.day and self._grown_from(ledger, new):
+            raise Conflict("an earlier version of these files was added to another day")
         return new
 
     def _grown_from(self, ledger: Ledger, new: Load) -> Load | None:
@@ -220,11 +205,7 @@ class Begin(Change):
                 continue
             if name in repeats.wanted:
                 return load
-            raise Conflict(
-                f"these lines were load {name} of dataset {self.dataset}, and loading them anew "
-                "would undo later loads; to send only what the site lacks of that load, pass "
-                f"--id {name}, or else give them a new --id"
-            )
+            raise Conflict("it may be a repair, or a new load")
         return None
 
     def _sharing(self, ledger: Ledger, new: Load) -> list[Load]:
@@ -262,10 +243,7 @@ class Begin(Change):
         same = last and (last.op, last.day, last.content) == (new.op, new.day, new.content)
         if last and same:
             if self._would_keep_others(ledger, last):
-                raise Conflict(
-                    f"{taken} a load that was not a full one, and others have followed it; "
-                    "to drop their rows too, give this one a new --id"
-                )
+                raise Conflict("it was not a full load, and others have followed it")
             becomes_full = self.intent.full and not last.progress.dropped
             if not (self.redoes and becomes_full and progress.has_put_back(ledger, last)):
                 return last

@@ -3,9 +3,7 @@
 from itertools import takewhile
 
 from farspan.rows.legacy import progress
-from farspan.rows.legacy.state import (
-    Load,
-)
+from farspan.rows.legacy.state import Load
 from farspan.rows.state import Ledger
 from farspan.sitelog.table import Entry
 

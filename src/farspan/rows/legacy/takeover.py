@@ -5,13 +5,7 @@ from msgspec.structs import replace
 from farspan.rows.api import Receipt
 from farspan.rows.expiry import day_of
 from farspan.rows.legacy import erasures, progress
-from farspan.rows.legacy.state import (
-    Load,
-    Write,
-    Written,
-    load_id_of,
-    load_name_of,
-)
+from farspan.rows.legacy.state import Load, Write, Written, load_id_of, load_name_of
 from farspan.rows.state import FOREVER_US, KEPT_RECEIPTS, Ledger
 
 
