@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import random
+from collections import Counter
 from copy import copy
 from datetime import date
 from itertools import islice
@@ -72,7 +73,7 @@ class Compactor:
         await self._host.log.until(lambda: self._store.state.upgraded)
         ticks = 1
         while True:
-            await asyncio.sleep(ticks * self._timing.tick_s)
+            await asyncio.sleep(ticks * self._timing.pause_s(len(self._store.state.files)))
             failed, unexpected = False, None
             for dataset in list(self._store.state.ledgers):
                 try:
@@ -100,7 +101,9 @@ class Compactor:
         ledger = store.state.ledger(dataset)
         if ledger.compacted != (ledger.horizon_us, ledger.erased_us):
             await self._compact(ledger)
-        for day in store.state.ledger(dataset).days():
+        parts = store.state.ledger(dataset).segments.values()
+        joinable = Counter(part.day for part in parts if part.stop - part.start == SLOTS)
+        for day in (day for day, count in joinable.items() if count > 1):
             while small := self._small_segments(store.state.ledger(dataset), day):
                 await self._join(store.state.ledger(dataset), small, day)
         await archives.archive_if_due(store, dataset)

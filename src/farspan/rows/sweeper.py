@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import os
 import random
 import re
 import time
@@ -93,7 +94,7 @@ class Sweeper:
                     logger.warning("sweeping the rows folder failed: %s", error)
                     swept_s = -math.inf
             swept_at = index
-            await asyncio.sleep(self._timing.tick_s)
+            await asyncio.sleep(self._timing.pause_s(len(store.state.files)))
 
     async def _sweep(self) -> None:
         store, node = self._store, self._host.config.node
@@ -228,7 +229,7 @@ class Sweeper:
 
     def _list(self) -> list[str]:
         folder = self._store.folder
-        return [path.name for path in folder.iterdir()] if folder.is_dir() else []
+        return os.listdir(folder) if folder.is_dir() else []
 
     def _delete(self, names: set[str], confirming: bool) -> None:
         """An erasure also rests on earlier sweeps, which may have ended before their sync."""
