@@ -12,10 +12,11 @@ from farspan.rows.api import RowShard
 from farspan.rows.batch import COLUMN_LIMIT
 from farspan.rows.catalogue import Catalogues
 from farspan.rows.expiry import day_of
+from farspan.rows.legacy.upgrade import bars_of
 from farspan.rows.records import FLAGS, HEAD, KEY_BYTES, longs
 from farspan.rows.segment import Runs, Slice
 from farspan.rows.shards import Shards
-from farspan.rows.state import Ledger
+from farspan.rows.state import Bar, Ledger
 from farspan.rows.store import Store
 from farspan.rows.texts import Texts, offsets_of
 from farspan.specs import Cut
@@ -51,7 +52,9 @@ class Keyed:
 
     def last_erasure_us(self, dataset: str) -> int:
         """Its stamp, or 0."""
-        return max((each.time_us for each in self._store.state.ledger(dataset).erased), default=0)
+        return max(
+            (each.time_us for each in _erasures(self._store.state.ledger(dataset))), default=0
+        )
 
     async def shard(self, cut: Cut, index: int, count: int) -> KeyedRows:
         """One of `count` ranges of key hashes, less the keys that were erased after the cut."""
@@ -90,8 +93,13 @@ class Keyed:
 
 def erased_after(ledger: Ledger, time_us: int) -> Callable[[NDArray[np.uint64]], NDArray[np.bool_]]:
     """Tells, on any thread, which key hashes were erased after a stamp, even if they are back."""
-    later = [each for each in ledger.erased if each.time_us > time_us]
-    return lambda hashes: erasures.are_in(hashes, later)
+    later = [each for each in _erasures(ledger) if each.time_us > time_us]
+    return lambda hashes: erasures.barred(erasures.marks_of(hashes), later, None)
+
+
+def _erasures(ledger: Ledger) -> list[Bar]:
+    """Readers do not wait for the table's upgrade."""
+    return [bar for bar in ledger.bars if not bar.from_day] or bars_of(ledger)
 
 
 def _keys(part: Slice) -> Texts:

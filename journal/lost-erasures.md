@@ -1,0 +1,39 @@
+# A restored site repeats its erasures before it resumes
+
+## The problem
+
+A site that is restored from a backup has its erased users back, and no bar against their keys. `site resume --reloaded` took the admin's word that all erasures had been repeated.
+In a trial with two sites, one erasure and a restore of the disks, the command succeeded, nothing named the erasure, and the user was in the next version.
+
+The other sites did remember each erasure's day, in 252 lines with a sealed secret for each node. But that only dated a repeat; nothing asked for one. Erasures now have no date, and only their order against readmissions counts.
+
+## What the other sites keep
+
+| option | why not |
+| --- | --- |
+| A count. | Any other erasure makes it up, and it cannot say which one is missing. |
+| Digests of the ids. | An erasure without `--id` has a random one, which the admin cannot repeat. The right id with other keys would pass, and an id like `erase-ann` can be guessed. |
+| Digests of the keys. | Another site could confirm that a user whom it knows was erased here. |
+| The keys, encrypted, so that the site repeats them by itself. | No key may leave a site, and they would outlast their own erasure. |
+| **An encrypted note of the id, the time, the number of keys and a digest of them.** | Chosen. |
+
+Each note is padded to 128 bytes and encrypted with AES-SIV, under a secret that the site draws at its first start, so that every backup has it. The others learn the number of notes, and when they arrive.
+The restored site learns which erasure is missing, and knows its repeat by the digest, under any id. A wiped site has lost that secret, and can only count.
+
+## The rules
+
+- **A note follows a mark.** A site sends a note only once the other has a later mark of its log. So a site that has lost a note's erasure also finds the loss.
+- **A site with an open loss sends none.** Otherwise an empty site would wipe the others' memory, and a repeat in the wrong order would be remembered as the right one.
+  Once it has resumed, its own list replaces theirs, so an erasure that was given up is not asked for again.
+- **The site fetches the notes as it catches up.** So `status` lists what is missing from any node, and `site resume` needs no other site then.
+- **Order.** The last erasure or readmission of a key decides. So of equal steps only the last is needed, erasures that follow each other may change places, and all that follows a missing step must be sent again.
+  A seeded test repeats steps at random until nothing is missing, and compares every key's state with the lost one.
+
+`--accept-loss` is refused too. An admin who gives up a day of loads has not thereby chosen to bring erased users back. But records can be lost, so `--accept-lost-erasures` goes on, and every later manifest shows it.
+
+## Limits
+
+No site can remember what it was never told: an erasure in the site's last second, one made while it was cut off or had an open loss, or one that an earlier release made.
+Each keeps the newest 10,000 notes of a dataset, which is 1.4 MB. An erasure that changed nothing has no note, so a nightly list of the same keys costs one.
+
+**Tests.** `tests/jobs/test_lost_erasures.py`.
