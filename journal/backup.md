@@ -69,6 +69,14 @@ The first version recorded two losses, the wipe "from its beginning" and the res
 **Exposure** is paid again from what the other sites witnessed, as after any loss. Going back to an older backup at every site would still have refunded what the later backups knew,
 so a restore takes in their books and revocations too. **Limit:** if every site loses its disks, no record is left of the jobs after the last backups.
 
+**Erasures** that a later backup has are asked for at `site resume`, like those that [other sites remember](lost-erasures.md). A lone site would otherwise revive them without a word.
+
+## Repeating what was lost
+
+Lost loads are older than tonight's, so the order matters, and a scheduler may start tonight's at any time. The site used to guess which loads were repeats. Now it takes only those
+that say `--replay` until it has resumed. It drops the backup's open loads, and a load's ticket is random, so a loader that outlives the restore is refused at its next batch.
+A restore that only the safety net notices gets no such rule, since the earlier manual's steps must keep working there.
+
 ## Pruning
 
 Backups are ordered by a serial number. One that is dated after a later one expires with that one, so a leap of the clocks cannot keep erased rows.

@@ -4,6 +4,9 @@ import json
 import shutil
 import subprocess
 
+import pytest
+
+from farspan.errors import NotReady
 from farspan.failpoints import Trap
 from farspan.jobs import restores
 from tests.backup.support import SITE, site_in
@@ -44,11 +47,16 @@ def test_a_wiped_site_is_restored_by_the_plain_commands(tmp_path, monkeypatch):
         assert "run `farspan site restore` again" in farspan("status", code=75).lower()
         for node in federation.nodes(SITE):
             federation.arm(SITE, node, {"backup.before_download": None})
-        assert "dataset d has the loads load-0, load-1\n" in farspan("site", "restore", store)
+        assert "dataset d has 2 loads, ending with load-0, load-1\n" in farspan(
+            "site", "restore", store
+        )
         assert "restored from a backup" in farspan("status", code=75)
-        site.load(2)
+        with pytest.raises(NotReady, match="--replay"):
+            site.load(3)
+        site.load(2, replay=True)
         farspan("site", "resume", "--reloaded")
-        site.check_has(range(3))
+        site.load(3)
+        site.check_has(range(4))
 
 
 def test_all_folders_move_at_once_and_are_adopted(tmp_path):

@@ -7,7 +7,7 @@ import pytest
 
 from farspan import disk, failpoints
 from farspan.client.audit import AuditClient
-from farspan.errors import Conflict, Refused
+from farspan.errors import Conflict, NotReady, Refused
 from farspan.jobs import restores
 from farspan.node.api import Revoke
 from tests.backup.staged import backups, resume, wipe
@@ -150,11 +150,15 @@ async def test_snapshots_of_whole_machines_are_declared(stage, store, by_snapsho
     await asyncio.gather(*map(stage.stop, SITES))
     await asyncio.gather(*map(stage.lose, SITES))
     for _ in range(2):
-        (loss,) = await backups(stage, "b").restore_in_place()
+        assert (await backups(stage, "b").restore_in_place())["d"].last_batch == "first"
+    (loss,) = stage.table("b").history.losses
+    with pytest.raises(NotReady, match="--replay"):
+        await stage.put("b", "new")
     assert 0 < loss.since_us < lost.time_us
     with pytest.raises(Refused, match="restored from a backup"):
         await stage.commit("j1")
     await resume(stage, "b", "lost")
+    await stage.put("b", "new")
     assert [loss.site for loss in (await stage.commit("j2")).losses] == ["b"]
 
 

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from farspan import Client
+from farspan.backup.api import Reached
 from farspan.client.operator import OperatorClient
 from farspan.jobs.api import Resume
 from farspan.sim.federation import Federation
@@ -21,13 +22,13 @@ YEAR_S = 365 * 86_400
 def test_a_stored_backup_is_restored_whole(archive, years, tmp_path):
     shutil.unpack_archive(archive, store := tmp_path / "store", filter="data")
     with Federation(tmp_path / "new", SITES, wan=None, policy="open", threads=1) as federation:
-        clients = [Client(federation.connect(site)) for site in SITES]
+        reached, clients = {}, [Client(federation.connect(site)) for site in SITES]
         for site, client in zip(SITES, clients, strict=True):
             federation.skew_clock(site, offset_s=years * YEAR_S)
-            client.backups.restore(store, key_file=store / f"{site}.key")
+            reached[site] = client.backups.restore(store, key_file=store / f"{site}.key").datasets
         east = clients[0]
         assert east.rows.catalogue("d") == ITEMS
-        assert [load.id for load in east.rows.loads("d")] == ["monday", "tuesday"]
+        assert reached["east"] == {"d": Reached(["monday", "tuesday"], None, "request")}
         assert east.model("m", 1).n_samples_ == 3 * USERS
         assert any(line.job for line in east.audit.crossings())
         for client in clients:

@@ -69,6 +69,14 @@ class RestoreRequest(Spec, frozen=True, kw_only=True):
     keys: dict[Name, bytes] = field(default_factory=dict)  # of backups that no node can open
 
 
+class Reached(Struct, frozen=True):
+    """How far a restored dataset has got. Whatever came later must be repeated."""
+
+    loads: list[str]  # their ids, oldest first
+    last_batch: str | None  # that a program sent
+    last_bar: str | None  # the id of its last erasure or readmission
+
+
 class Report(Struct, frozen=True, kw_only=True):
     """How a backup or restore ended."""
 
@@ -76,6 +84,7 @@ class Report(Struct, frozen=True, kw_only=True):
     moved_files: int = 0  # uploaded, or written to nodes with every copy counted
     moved_bytes: int = 0
     pruned: list[str] = []  # backups
+    datasets: dict[str, Reached] = {}  # after a restore
     notes: list[str] = []
 
 

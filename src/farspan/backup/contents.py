@@ -4,8 +4,9 @@ import hashlib
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
+from farspan.backup.api import Reached
 from farspan.backup.manifest import Item
-from farspan.rows.state import State
+from farspan.rows.state import Ledger, State
 from farspan.versions.state import Versions
 
 
@@ -52,6 +53,16 @@ def relocate(
     rows.epoch = max(rows.epoch, epoch) + 2  # so that any copy that is not named is swept at once
     for held in versions.every():
         held.holders = [sorted(holders[name]) for name in held.files()]
+
+
+def reached(rows: State) -> dict[str, Reached]:
+    def of(ledger: Ledger) -> Reached:
+        sent = (r for r in reversed(ledger.receipts.values()) if not r.load and r.op != "erase")
+        bars = (bar.id for bar in reversed(ledger.bars) if bar.id)
+        batch = next(sent, None)
+        return Reached([*ledger.committed], batch.batch_id if batch else None, next(bars, None))
+
+    return {name: of(ledger) for name, ledger in sorted(rows.ledgers.items())}
 
 
 def own_data(rows: State) -> Iterator[str]:

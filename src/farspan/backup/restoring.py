@@ -3,15 +3,14 @@
 import hashlib
 import secrets
 from collections import defaultdict
-from collections.abc import Callable
 from contextlib import suppress
-from typing import Any
 
 import msgspec
 
-from farspan.backup import contents
+from farspan.backup import contents, later
 from farspan.backup.api import Progress, Report, RestoreRequest
 from farspan.backup.contents import Stored
+from farspan.backup.later import States
 from farspan.backup.manifest import Body, Manifest
 from farspan.backup.repository import FILES, Repository
 from farspan.backup.site import TABLE, Site
@@ -19,34 +18,20 @@ from farspan.backup.transfer import DOWNLOAD, UNSEAL, Done, Task, get
 from farspan.border.segments import APPEND, Piece
 from farspan.concurrency import together
 from farspan.errors import BadInput, Conflict, NotFound, Unavailable
-from farspan.exposure.books import Books
 from farspan.failpoints import failpoint
 from farspan.jobs.restores import begin_new_history
 from farspan.placement import Placement
+from farspan.rows.commands.loads import for_restore
 from farspan.sitelog import restoring
 from farspan.sitelog.table import Entry, Unreadable
 from farspan.transport.authority import AUTHORITY_FILE
 
 ROUNDS = 8  # of spreading; each but the last has lost a node
 
-States = dict[str, Any]
-"""The decoded tables, by name."""
 Processes = dict[str, int]
 """Nodes, with their incarnations."""
 Written = set[tuple[str, int, str]]
 """Copies, each after the node and incarnation that wrote it."""
-
-
-def _keep_exposure(books: dict[str, Books], later: dict[str, Books]) -> None:
-    for dataset, each in later.items():
-        books.setdefault(dataset, Books.new()).learn(each.testify(), lost=True)
-
-
-NEVER_UNDONE: dict[str, Callable[[Any, Any], None]] = {
-    "exposure": _keep_exposure,
-    "revoked": dict.update,
-}
-"""By table: how it takes in what a later backup, or the empty site, knows."""
 
 
 class Restoring:
@@ -61,6 +46,7 @@ class Restoring:
         self._progress = progress
         self._attempt = secrets.token_hex(8)
         self._written: list[int] = []  # sizes
+        self._erasures = later.Erasures()
         self._notes: list[str] = []
 
     async def restore(self) -> Report:
@@ -70,11 +56,13 @@ class Restoring:
         manifest = await self._run(self._choose, names)
         await log.sync()
         if site.is_replaying() and site.table.state.restored_from == manifest.summary():
-            return Report(backup=manifest.summary(), notes=["the site already has this backup"])
+            self._notes.append("the site already has this backup")
+            return await self._report(manifest)
         self._check_empty()
         body = await self._open(manifest)
         await self._run(self._check_files, manifest)
         states = await self._run(self._read_tables, manifest, body, {*log.dump(), *body.tables})
+        for_restore(states["rows"])
         for name in names[names.index(manifest.name) + 1 :]:
             await self._take_in_later(states, name)
         await log.restoring.propose(restoring.Freeze(self._attempt))
@@ -85,10 +73,14 @@ class Restoring:
         except (BadInput, Conflict, NotFound):  # after any other, running it again goes on
             await log.restoring.propose(restoring.Thaw(self._attempt))
             raise
+        return await self._report(manifest)
+
+    async def _report(self, manifest: Manifest) -> Report:
         return Report(
             backup=manifest.summary(),
             moved_files=len(self._written),
             moved_bytes=sum(self._written),
+            datasets=await self._site.reached(),
             notes=self._notes,
         )
 
@@ -159,10 +151,12 @@ class Restoring:
     async def _take_in_later(self, states: States, name: str) -> None:
         try:
             manifest = await self._run(self._repository.manifest, name)
-            body, wanted = await self._open(manifest), NEVER_UNDONE.keys() & states.keys()
-            _take_in(states, await self._run(self._read_tables, manifest, body, wanted))
+            body, wanted = await self._open(manifest), later.TABLES
+            known = await self._run(self._read_tables, manifest, body, wanted)
+            later.keep_spent(states, known)
+            self._erasures.take_in(states, known, name)
         except (BadInput, NotFound) as error:
-            self._notes.append(f"exposure and revocations of a later backup do not count: {error}")
+            self._notes.append(f"the exposure and erasures of a later backup do not count: {error}")
 
     async def _install(self, manifest: Manifest, body: Body, states: States) -> None:
         services, log, attempt = self._site.services, self._host.log, self._attempt
@@ -175,8 +169,9 @@ class Restoring:
             lines = await self._run(get, self._repository, body.secret, item)
             await self._copy_segment(segment, lines)
         entry = await restoring.skip_past(log.restoring, attempt, Entry(body.index, body.time_us))
-        _take_in(states, {name: log.parse(name, dump) for name, dump in log.dump().items()})
+        later.keep_spent(states, {name: log.parse(name, dump) for name, dump in log.dump().items()})
         begin_new_history(states["jobs"], services, body.time_us, entry)
+        self._erasures.require(states)
         states[TABLE].restored_us, states[TABLE].restored_from = entry.time_us, manifest.summary()
         dumps = {name: await self._run(msgspec.msgpack.encode, s) for name, s in states.items()}
         await restoring.stage(log.restoring, attempt, dumps)
@@ -236,11 +231,6 @@ class Restoring:
         await together(copy(node) for node in host.log.live() if members[node].keeper)
         if not host.log.placement().is_enough(holders):
             raise Unavailable("too few keepers can store the audit ledger")
-
-
-def _take_in(states: States, later: States) -> None:
-    for name in NEVER_UNDONE.keys() & later.keys():
-        NEVER_UNDONE[name](states[name], later[name])
 
 
 def _plan(

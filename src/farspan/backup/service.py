@@ -68,8 +68,9 @@ class BackupService:
 
     async def _restore_in_place(self, _request: web.Request) -> web.Response:
         await declare_in_place(self.site.services)
+        await self.site.services.rows.set_replaying(True)
         await self.site.table.propose(DeclareInPlace())
-        return json_response(self.site.services.state.history.losses)
+        return json_response(await self.site.reached())
 
     def _checked(self, location: Location) -> Location:
         if not location.s3:

@@ -2,7 +2,8 @@
 
 from msgspec import Struct
 
-from farspan.backup.api import Backup
+from farspan.backup.api import Backup, Reached
+from farspan.backup.contents import reached
 from farspan.backup.pins import Pins
 from farspan.backup.transfer import Transfer
 from farspan.jobs.site import SiteServices
@@ -44,6 +45,12 @@ class Site:
         self.table = host.log.table(TABLE, Backups, Draw | DeclareInPlace, Backups(), _apply)
         self.pins = Pins(host, services.rows, services.versions)
         self.transfer = Transfer(host, services.rows, services.versions)
+
+    async def reached(self) -> dict[str, Reached]:
+        rows = self.services.rows
+        for dataset in rows.datasets():
+            await rows.loads(dataset.name)  # it waits until an earlier release's are converted
+        return reached(rows.store.state)
 
     def is_replaying(self) -> bool:
         """Whether a restore was declared, and `site resume` has not followed."""

@@ -3,9 +3,10 @@
 from pathlib import Path
 from typing import Annotated
 
+from msgspec.structs import astuple
 from typer import Argument, Option, Typer
 
-from farspan.backup.api import Backup, Progress, Report
+from farspan.backup.api import Backup, Progress, Reached, Report
 from farspan.cli.common import (
     ConfigArgument,
     JsonOption,
@@ -19,8 +20,6 @@ from farspan.cli.deploy import node_app, site_app
 from farspan.cli.progress import Steps
 from farspan.cli.units import describe_bytes
 from farspan.client.backups import BackupsClient, OnProgress
-from farspan.client.connection import Connection
-from farspan.client.rows import RowsClient
 from farspan.config import load_node
 from farspan.errors import BadInput
 from farspan.jobs.api import iso_time
@@ -32,8 +31,8 @@ URL_HELP = "A folder that all nodes share, or s3://BUCKET/PREFIX."
 Url = Annotated[str, Argument(help=URL_HELP)]
 
 NEXT_STEPS = """\
-Repeat what came after that, in its old order: loads, erasures, readmissions and quarantines.
-Then run `farspan site resume --reloaded`, or `--accept-loss` to go on without them."""
+Repeat the later loads (with --replay), erasures, readmissions and quarantines, in their old order.
+Then run `farspan site resume --reloaded`, or `--accept-loss` to go on without the loads."""
 
 
 @site_app.command()
@@ -91,15 +90,15 @@ def restore(
     connection = connect(profile)
     client = BackupsClient(connection)
     if url is None:
-        losses = client.restore_in_place()
-        lines = [f"site {connection.site} is restored in place", *_last_loads(connection)]
-        show(losses, as_json, "\n".join([*lines, NEXT_STEPS]))
+        datasets = client.restore_in_place()
+        lines = [f"site {connection.site} is restored in place", *_next_steps(datasets)]
+        show(datasets, as_json, "\n".join(lines))
         return
     with Steps(quiet=as_json) as steps:
         report = client.restore(url, backup=name, key_file=key, on_progress=_shown(steps))
     used = report.backup
     first = f"restored site {used.site} from backup {used.name}, of {iso_time(used.time_us)}"
-    _show_report(report, as_json, [first, *_last_loads(connection), NEXT_STEPS])
+    _show_report(report, as_json, [first, *_next_steps(report.datasets)])
 
 
 @node_app.command()
@@ -117,15 +116,15 @@ def adopt(config: ConfigArgument, site: str, node: str) -> None:
     note(f"node {node} will take {own.data_dir} as its own, and check its files when it starts")
 
 
-def _last_loads(connection: Connection) -> list[str]:
-    """The operator goes by these, and so by no clock."""
-    rows, lines = RowsClient(connection), []
-    for dataset in rows.datasets():
-        ids = [load.id for load in rows.loads(dataset.name)]
-        earlier = f", after {len(ids) - SHOWN_LOADS} others" if len(ids) > SHOWN_LOADS else ""
-        loads = f"the loads {', '.join(ids[-SHOWN_LOADS:])}{earlier}" if ids else "no load"
-        lines.append(f"dataset {dataset.name} has {loads}")
-    return lines
+def _next_steps(datasets: dict[str, Reached]) -> list[str]:
+    """The operator goes by these ids, and so by no clock."""
+    lines = []
+    for name, (loads, batch, bar) in ((name, astuple(each)) for name, each in datasets.items()):
+        last = f", ending with {', '.join(loads[-SHOWN_LOADS:])}" if loads else ""
+        lines.append(f"dataset {name} has {len(loads)} loads{last}")
+        lines += [f"  its last batch from a program is {batch}"] * bool(batch)
+        lines += [f"  its last erasure or readmission is {bar}"] * bool(bar)
+    return [*lines, NEXT_STEPS]
 
 
 def _shown(steps: Steps) -> OnProgress:

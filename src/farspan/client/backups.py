@@ -7,10 +7,18 @@ from collections.abc import Callable
 from pathlib import Path
 from urllib.parse import parse_qsl, unquote
 
-from farspan.backup.api import S3, Backup, BackupRequest, Location, Progress, Report, RestoreRequest
+from farspan.backup.api import (
+    S3,
+    Backup,
+    BackupRequest,
+    Location,
+    Progress,
+    Reached,
+    Report,
+    RestoreRequest,
+)
 from farspan.client.connection import Connection, url
 from farspan.errors import BadInput
-from farspan.versions.api import Loss
 
 LIST_TIMEOUT_S = 300.0
 
@@ -95,9 +103,9 @@ class BackupsClient:
         request = RestoreRequest(location=locate(place), backup=backup, keys=opened)
         return self._follow("restores", request, on_progress)
 
-    def restore_in_place(self) -> list[Loss]:
+    def restore_in_place(self) -> dict[str, Reached]:
         """Declare that the nodes have started from earlier copies of their data folders."""
-        return self._connection.call("POST", url("restores"), list[Loss])
+        return self._connection.call("POST", url("restores"), dict[str, Reached])
 
     def stored(self, place: Place) -> list[Backup]:
         """This site's finished backups, oldest first."""

@@ -217,8 +217,10 @@ def loss_finding(loss: Loss) -> Finding:
         f"site {loss.site} was wiped or restored from a backup, and {sign}. "
         f"It may lack the rows that it acknowledged{after}"
         + (", and rows erased since then may be back" if after else ""),
-        f"At site {loss.site}, send those loads and erasures again in their order, and run "
-        "`farspan site resume --reloaded`. To go on without the loads, run "
+        f"At site {loss.site}, "
+        + ("" if after else "first run `farspan site restore` if there is a backup. Then ")
+        + "repeat the loads that `farspan rows loads` lacks (with --replay) and the erasures, in "
+        "their order, and run `farspan site resume --reloaded`. To go on without the loads, run "
         "`farspan site resume --accept-loss` there.",
     )
 

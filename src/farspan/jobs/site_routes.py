@@ -118,6 +118,8 @@ class SiteRoutes:
         for dataset, first_day in first_days.items():
             await site.rows.store.table.propose(Revive(dataset, first_day - timedelta(1)))
         await site.propose(Settle(settlement, last_changes_us))
+        if site.rows.store.state.replaying:
+            await site.rows.set_replaying(False)
         return json_response(site.state.history.losses)
 
     async def _expired_early(self, resume: Resume) -> dict[str, date]:
