@@ -16,13 +16,11 @@ Nightly loads end the wait sooner. They are counted by days, not by the newest d
 - **Tests.** tests/jobs/test_carried_time.py.
 - **Cost.** One log entry in five minutes. After a true step forward or a power cut of a whole site, days stay up to a week longer, or about a day with nightly loads.
   Moving a simulation's wall clocks no longer expires days by itself.
-- **Still open.** While a site's disks are too full to take rows, a leap of up to three days is believed, since such a site can load no newer day and must be able to make room.
-  That can delete the two oldest days of a window (tests/known/test_rows.py).
 
-## Why the case of full disks stays open
+## Full disks
 
-Two demands meet on one input. A full site whose wall clocks, like all others', have moved on by three days must delete the days that have then left the window, or it never gets room back.
-And it must keep them if those clocks are wrong. No node can tell the two apart: the site takes no newer day, and its steady clocks have not moved in either case. Moving the files aside would free nothing.
+At first, a site whose disks were full believed a leap of up to three days. It can load no newer day, so after a long weekend without power it would have taken no rows for up to a week.
+But a leap looks the same as that weekend, and then deleted a window's two oldest days for good.
 
-Dropping the exception is a change of three lines in `jobs/calendar.py`, and would end the loss. Days would still expire on full disks as time really passes. But after a power cut or a true correction of the clocks,
-a full site would take no rows for up to a week, unless an admin gave it more room or deleted something. The fault test of expiry on full disks, which moves only wall clocks, demands the deletion, so the exception stays.
+No rule can tell the two apart, and the admin can. So the exception is gone, and `rows expire --through DAY` drops days that have left the window by the site's own clocks.
+Days still expire on full disks as time really passes. `tests/jobs/test_full_disks.py` has both cases.

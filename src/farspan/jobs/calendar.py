@@ -17,7 +17,6 @@ from farspan.steady import Instant, Span
 from farspan.transport.api import Method
 
 TIMEOUT_S = 3.0
-FULL_LEAP_US = 3 * DAY_US  # which is believed to make room, as after a long weekend without power
 
 
 class SiteTime(Struct, frozen=True, array_like=True):
@@ -28,7 +27,6 @@ class SiteTime(Struct, frozen=True, array_like=True):
     needed_from_us: Count  # the earliest time that its clocks or its unfinished jobs stand at
     leap_us: int = 0  # by which its time has lately been set
     carried_us: int = 0  # see `CarriedTime`
-    full: bool = False  # it has no room for rows; told only while that time is behind its clocks
     unseen: bool = False  # as of `Carried`
 
 
@@ -97,10 +95,7 @@ class _SitePoll(Poll):
 
     def passed_us(self) -> int:
         """The latest time that has come without a leap. All sites must have answered."""
-        passed_us = min(each.carried_us for each in self.answers) + TOLERANCE_US
-        wall_us = min(each.least_us for each in self.answers)
-        full = any(each.full for each in self.answers)
-        return wall_us if full and wall_us - passed_us <= FULL_LEAP_US else passed_us
+        return min(each.carried_us for each in self.answers) + TOLERANCE_US
 
     def for_erasures(self) -> Span:
         """A leap may have set a clock right, so it never dates a job or ends one."""
@@ -211,8 +206,7 @@ class Calendar:
         await site.host.clock.refresh()
         now = await self._now()
         carried = await self._carried.read(now.least_us)
-        full = carried.leap_us > 0 and await site.rows.store.reserves.lack_room()
         needed_us = min([now.least_us, *map(_needed_from_us, site.state.undecided(site.name))])
         return SiteTime(
-            *now, needed_us, site.host.clock.leapt_us(), carried.time_us, full, carried.unseen
+            *now, needed_us, site.host.clock.leapt_us(), carried.time_us, carried.unseen
         )
