@@ -73,6 +73,7 @@ def test_a_backup_under_load_outlasts_a_node_and_restores_elsewhere(tmp_path, vi
         np.testing.assert_array_equal(site.client.model("m", version).components_, components)
         holdings = site.client.rows.holdings("d")
         assert (holdings.short_of_copies, holdings.unreadable) == (0, 0)
+        until(lambda: all(job.ended for job in site.client.jobs.jobs()))
         site.federation.kill(SITE, "n0")  # every file has another copy
         site.resume()
         site.check_has(loads)
@@ -149,3 +150,24 @@ def test_a_restore_follows_the_new_site_s_zones_and_copies(tmp_path, backed_up):
             for zone in zones
         ]
         assert len(held[0]) > 12 and held[0] == held[1] == held[2]
+
+
+def test_a_backup_outlasts_a_leader_that_freezes_and_wakes(tmp_path):
+    store = tmp_path / "store"
+    with site_in(tmp_path / "site") as site:
+        federation = site.federation
+        site.declare()
+        site.load(0)
+        frozen = federation.leader(SITE)
+        federation.arm(SITE, frozen, {"backup.before_prune": Trap("pause")})
+        site.backups.back_up(store, keep_days=0)
+        site.load(1)
+        site.backups.back_up(store, keep_days=0)
+        federation.resume(SITE, frozen)  # with its old list of the files that nothing needs
+        federation.wait_ready()
+        assert federation.arm(SITE, frozen).fired == {"backup.before_prune": 1}
+        federation.wipe(SITE)
+        federation.wait_ready()
+        site.backups.restore(store)
+        site.resume()
+        site.check_has([0, 1])

@@ -176,7 +176,13 @@ class Transfer:
         failpoint("backup.before_download")
         if self._has(task):
             return 0
-        content = np.frombuffer(get(repository, secret, task.item), np.uint8)
+        try:
+            content = np.frombuffer(get(repository, secret, task.item), np.uint8)
+        except NotFound as error:  # the leader has seen it
+            raise NotFound(
+                f"node {self._host.config.node} finds that {error}; a folder must be shared by all "
+                "nodes, at the same path"
+            ) from None
         if task.item.kind == "rows":
             self._store.reserves.keep()
             write_durably(self._store.folder / task.copy, content)
