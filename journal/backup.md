@@ -97,10 +97,14 @@ a backup shows that they were wrong. So operators go by the loads that the site 
 
 | step | written | three runs, s | `cp`, s | speed | nodes' CPU, s |
 | --- | --- | --- | --- | --- | --- |
-| first backup | 711 MB | 0.74, 0.75, 0.83 | 0.82, 0.95, 0.99 | 1.1 to 1.3 times | 1.5 to 1.6 |
-| restore, two copies | 1,446 MB | 1.29, 1.02, 1.06 | 1.83, 1.54, 1.55 | 1.4 to 1.5 times | 2.7 to 4.6 |
+| first backup, load average 20 to 27 | 711 MB | 0.74, 0.75, 0.83 | 0.82, 0.95, 0.99 | 1.1 to 1.3 times | 1.5 to 1.6 |
+| the same, load average 40 | 711 MB | 0.71, 0.69, 0.70 | 0.76, 0.69, 0.76 | 1.0 to 1.1 times | 1.4 to 1.7 |
+| restore of two copies, load average 20 to 27 | 1,446 MB | 1.29, 1.02, 1.06 | 1.83, 1.54, 1.55 | 1.4 to 1.5 times | 2.7 to 4.6 |
+| the same, load average 40 | 1,446 MB | 1.39, 1.96, 1.34 | 1.30, 1.44, 1.26 | 0.7 to 0.9 times | 3.5 to 4.7 |
+| restore of 200 smaller files to five nodes | 1,191 MB | 1.02, 0.95, 0.96 | 1.63, 1.59, 1.55 | 1.6 to 1.7 times | 4.1 to 4.8 |
 | backup after one more batch of 11.9 MB | 11.9 MB | 0.11 | | | |
 
+Against `cp` of one copy, a restore has half of those speeds, since all nodes shared the disk here.
 The goal was half of `cp`'s speed, and the first version met it, so nothing was tuned. Four threads a node overlap reads with syncs, and AES-GCM runs at 8.7 GB/s on one core.
 Each holder fetches its own copy, so a restore reads the store twice. Passing copies between nodes would halve that, but an interrupted restore could then not tell what it had done.
 
