@@ -16,7 +16,7 @@ Unless a figure is given, the options below were weighed on paper and not built.
 | **Each holder uploads its own files** | Chosen. It grows with the site. A folder must be shared, which every backup proves with a probe file. |
 
 The leader does the planning in memory, and the client repeats its request until it has ended. A new leader simply begins again, since files are stored under their digests.
-So there is no progress to replicate, and no credential enters the log. A first draft planned on the event loop. At 250,000 files that is seconds of hashing, more than an election's
+So there is no progress to replicate, and no credential enters the log. A first draft planned on the event loop. For 250,000 files a restore's plan takes 2.9 CPU s, more than an election's
 timeout of 1.5 s, so it moved to a thread.
 
 ## One moment, without stopping anything
@@ -69,6 +69,14 @@ The first version recorded two losses, the wipe "from its beginning" and the res
 **Exposure** is paid again from what the other sites witnessed, as after any loss. Going back to an older backup at every site would still have refunded what the later backups knew,
 so a restore takes in their books and revocations too. **Limit:** if every site loses its disks, no record is left of the jobs after the last backups.
 
+**Erasures** that a later backup has are asked for at `site resume`, like those that [other sites remember](lost-erasures.md). A lone site would otherwise revive them without a word.
+
+## Repeating what was lost
+
+Lost loads are older than tonight's, so the order matters, and a scheduler may start tonight's at any time. The site used to guess which loads were repeats. Now it takes only those
+that say `--replay` until it has resumed. It drops the backup's open loads, and a load's ticket is random, so a loader that outlives the restore is refused at its next batch.
+A restore that only the safety net notices gets no such rule, since the earlier manual's steps must keep working there.
+
 ## Pruning
 
 Backups are ordered by a serial number. One that is dated after a later one expires with that one, so a leap of the clocks cannot keep erased rows.
@@ -89,10 +97,14 @@ a backup shows that they were wrong. So operators go by the loads that the site 
 
 | step | written | three runs, s | `cp`, s | speed | nodes' CPU, s |
 | --- | --- | --- | --- | --- | --- |
-| first backup | 711 MB | 0.74, 0.75, 0.83 | 0.82, 0.95, 0.99 | 1.1 to 1.3 times | 1.5 to 1.6 |
-| restore, two copies | 1,446 MB | 1.29, 1.02, 1.06 | 1.83, 1.54, 1.55 | 1.4 to 1.5 times | 2.7 to 4.6 |
+| first backup, load average 20 to 27 | 711 MB | 0.74, 0.75, 0.83 | 0.82, 0.95, 0.99 | 1.1 to 1.3 times | 1.5 to 1.6 |
+| the same, load average 40 | 711 MB | 0.71, 0.69, 0.70 | 0.76, 0.69, 0.76 | 1.0 to 1.1 times | 1.4 to 1.7 |
+| restore of two copies, load average 20 to 27 | 1,446 MB | 1.29, 1.02, 1.06 | 1.83, 1.54, 1.55 | 1.4 to 1.5 times | 2.7 to 4.6 |
+| the same, load average 40 | 1,446 MB | 1.39, 1.96, 1.34 | 1.30, 1.44, 1.26 | 0.7 to 0.9 times | 3.5 to 4.7 |
+| restore of 200 smaller files to five nodes | 1,191 MB | 1.02, 0.95, 0.96 | 1.63, 1.59, 1.55 | 1.6 to 1.7 times | 4.1 to 4.8 |
 | backup after one more batch of 11.9 MB | 11.9 MB | 0.11 | | | |
 
+Against `cp` of one copy, a restore has half of those speeds, since all nodes shared the disk here.
 The goal was half of `cp`'s speed, and the first version met it, so nothing was tuned. Four threads a node overlap reads with syncs, and AES-GCM runs at 8.7 GB/s on one core.
 Each holder fetches its own copy, so a restore reads the store twice. Passing copies between nodes would halve that, but an interrupted restore could then not tell what it had done.
 
