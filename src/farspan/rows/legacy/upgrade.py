@@ -101,8 +101,8 @@ def _convert(state: State, ledger: Ledger) -> None:
     newest_us = ledger.newest.first_us if ledger.newest else FOREVER_US
     for batch_id, receipt in ledger.receipts.items():
         # A batch that only looks like a load's may be a program's, which can retry it for ever.
-        load = progress.load_of(ledger, former.origin_id(batch_id))
-        if name_of(batch_id) and ((load and load.content) or receipt.time_us >= newest_us):
+        its = progress.load_of(ledger, former.origin_id(batch_id))
+        if name_of(batch_id) and ((its and its.content) or receipt.time_us >= newest_us):
             ledger.receipts[batch_id] = replace(receipt, load=name_of(batch_id))
     for name, own in sorted(runs.items(), key=lambda each: each[1][-1].progress.last_us):
         _commit(ledger, name, own[-1])
