@@ -12,7 +12,7 @@ import pytest
 from farspan.client.loading import ingest
 from farspan.client.rows import RowsClient
 from farspan.rows.commands.upkeep import Forget
-from tests.rows.support import hash_of, quick_service, snapshot
+from tests.rows.support import hash_of, snapshot
 from tests.support.site import Cluster, eventually
 
 LINES = [(f"u{n}", item, n % 3 + 1) for n in range(200) for item in "abc"[n % 2 :]]
@@ -47,11 +47,11 @@ def without(lines, *users):
 
 
 @contextmanager
-def running(folder, build=None):
+def running(folder, services):
     loop = asyncio.new_event_loop()
     thread = threading.Thread(target=loop.run_forever)
     thread.start()
-    site = Site(Cluster(folder, build or quick_service()), loop)
+    site = Site(Cluster(folder, services), loop)
     try:
         site.call(site.cluster.__aenter__())
         try:

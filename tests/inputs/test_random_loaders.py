@@ -1,20 +1,33 @@
-"""The loader and a site against plain dictionaries, under random commands and crashes.
+"""The loader and a site against plain dictionaries, under random commands, crashes and restores.
 
 For more seeds, set FARSPAN_SEEDS to a range such as 100:200.
 """
 
+import copy
 import os
 import random
 from collections import Counter
 from dataclasses import asdict, replace
+from functools import partial
 
 import pytest
 
-from farspan.errors import Conflict
+from farspan.backup.service import BackupService
+from farspan.border.service import Border
+from farspan.client.backups import BackupsClient
+from farspan.client.operator import OperatorClient
+from farspan.errors import Conflict, NotReady
+from farspan.jobs.api import Resume
+from farspan.jobs.service import JobService
+from farspan.node.credentials import Credentials
+from farspan.node.folder import FORMAT_VERSION
 from farspan.rows.batch import Batch
-from tests.inputs.books import Books, Refusal, Run
+from farspan.versions.service import VersionService
+from tests.campaign.patience import insist
+from tests.inputs.books import Books, Open, Refusal, Run
 from tests.inputs.site import USERS, ago, with_and_without_days
-from tests.rows.support import healed
+from tests.jobs.stage import Adder, Script
+from tests.rows.support import healed, quick_service
 
 SEEDS = range(*map(int, os.environ.get("FARSPAN_SEEDS", "0:3").split(":")))
 STEPS, DAYS = 70, 4
@@ -28,20 +41,37 @@ ODDS = {
     "readmit": 3,
     "crash": 1,
     "fold": 1,
+    "back_up": 1,
+    "restore": 1,
 }
+
+
+@pytest.fixture
+def services():
+    def with_backups(host):
+        rows, versions = quick_service()(host), VersionService(host)
+        jobs = JobService(host, rows, versions, Border(host), Adder(Script(), host, rows, versions))
+        BackupService(jobs.site, "test", FORMAT_VERSION), Credentials(host)
+        return rows
+
+    return with_backups
 
 
 class Operator:
     """Takes random steps, also in the middle of a load, and holds each answer to the books."""
 
-    def __init__(self, site, gate, seed, window):
-        self.site, self.gate, self.window = site, gate, window
+    def __init__(self, site, gate, seed, window, store):
+        self.site, self.gate, self.window, self.store = site, gate, window, store
         self.chance, self.books, self.runs = random.Random(seed), Books(), []
-        self.loading, self.tally = False, Counter()
+        self.loading, self.replay, self.tally = False, False, Counter()
+        self.backed_up, self.since = None, []  # the books at the last backup, and what followed it
 
     def step(self):
         (step,) = self.chance.choices(list(ODDS), list(ODDS.values()))
         getattr(self, step)()
+        self.check()
+
+    def check(self):
         rows = self.books.rows().items()
         self.site.check([(user, item, value) for user, row in rows for item, value in row.items()])
 
@@ -63,20 +93,15 @@ class Operator:
     def put(self):
         """A program's batch, which commits by itself."""
         user, op = self.chance.choice(FEW), self.chance.choice(["replace", "add"])
-        dated = self._date() if self.window else {}
-        batch_id, batch = f"event{self.tally['put']}", Batch([user], [0, 1], [0], [1000], op)
-        self.site.client.put("d", batch_id, batch, **dated)
-        self.books.commit(self.books.begin(Run(((user, "a", 1000),), op=op, **dated)))
         self.tally["put"] += 1
+        dated = self._date() if self.window else {}
+        self._do(self._put, f"event{self.tally['put']}", Run(((user, "a", 1000),), op=op, **dated))
 
     def erase(self):
-        users, within_s = self.chance.sample(FEW, 2), self.chance.choice([0, 3600])
-        assert self.site.client.erase("d", users, within_s).found == self.books.erase(users)
+        self._do(self._erase, self.chance.sample(FEW, 2), self.chance.choice([0, 3600]))
 
     def readmit(self):
-        users, day = self.chance.sample(FEW, 4), ago(self.chance.randrange(DAYS))
-        self.site.client.readmit("d", users, day)
-        self.books.readmit(users, day)
+        self._do(self._readmit, self.chance.sample(FEW, 4), ago(self.chance.randrange(DAYS)))
 
     def crash(self):
         """Of one node, which may lose its disk, or of all."""
@@ -87,6 +112,48 @@ class Operator:
 
     def fold(self):
         self.site.fold_history()
+
+    def back_up(self):
+        """An erasure that falls due cancels it."""
+        with self.site.nodes.connect() as admin:
+            insist("a backup", partial(BackupsClient(admin).back_up, self.store))
+        self.backed_up, self.since = copy.deepcopy(replace(self.books, open={})), []
+
+    def restore(self):
+        """Every disk is lost. What followed the backup is then repeated, in its old order."""
+        if not self.backed_up:
+            return
+        site, lost, self.since = self.site, self.since, []
+        site.call(site.nodes.restart(*site.nodes.nodes, wipe=True))
+        with site.nodes.connect() as admin:
+            BackupsClient(admin).restore(self.store)
+            vars(self.books).update(vars(copy.deepcopy(self.backed_up)))
+            self.check()
+            with pytest.raises(NotReady):
+                site.load(self._lines(), **self._date() | {"as_of": None})
+            was_loading, self.loading, self.replay = self.loading, True, True
+            for change, *arguments in lost:
+                change(*arguments) if change == self._run else self._do(change, *arguments)
+            self.loading, self.replay = was_loading, False
+            insist("its return", partial(OperatorClient(admin).resume, Resume(rows="reloaded")))
+        self.tally["restored"] += 1
+
+    def _do(self, change, *arguments):
+        change(*arguments)
+        self.since.append((change, *arguments))
+
+    def _put(self, batch_id, run):
+        ((user, _, value),) = run.lines
+        batch = Batch([user], [0, 1], [0], [value], run.op)
+        self.site.client.put("d", batch_id, batch, day=run.day, replay=self.replay)
+        self.books.commit(Open(run, len(self.books.writes)))
+
+    def _erase(self, users, within_s):
+        assert self.site.client.erase("d", users, within_s).found == self.books.erase(users)
+
+    def _readmit(self, users, day):
+        self.site.client.readmit("d", users, day)
+        self.books.readmit(users, day)
 
     def _lines(self):
         users = {*self.chance.sample(USERS, 60), *self.chance.sample(FEW, 6)}
@@ -102,6 +169,7 @@ class Operator:
     def _run(self, run):
         self.runs.append(run)
         options = asdict(run) | {"lines": self.chance.sample(run.lines, len(run.lines))}
+        options["replay"] = self.replay
         if saved := self.books.saved(run):
             loaded = self.site.load(**options)
             assert (loaded.rows, loaded.batches_found) == (saved.rows, loaded.batches)
@@ -125,6 +193,7 @@ class Operator:
             assert books.is_open(load) and books.refusal(run) != Refusal.ALWAYS
             assert loaded.corrected == bool(books.newest(run.load_id))
             books.commit(load)
+            self.since.append((self._run, run))
         rows = load.write.rows
         assert (loaded.rows, loaded.erased_rows) == (rows, len(run.users) - rows)
         return "corrected" if loaded.corrected else "resumed" if loaded.batches_found else "loaded"
@@ -134,7 +203,7 @@ class Operator:
         event, place = self.chance.random(), self.chance.choice([0, 1, 2, "commit"])
         within_another, self.loading = self.loading, True
         try:
-            if event < 0.25:
+            if event < 0.25 and not self.replay:
                 return self.gate.run_until(place, self.site.load, **options)
             if event < 0.65 and not within_another:
                 self.gate.before(place, self.step)
@@ -146,9 +215,9 @@ class Operator:
 
 @with_and_without_days
 @pytest.mark.parametrize("seed", SEEDS)
-def test_every_cut_has_just_the_rows_of_the_books(site, gate, seed, day):
+def test_every_cut_has_just_the_rows_of_the_books(site, gate, tmp_path, seed, day):
     site.declare(day)
-    operator = Operator(site, gate, seed, window=bool(day))
+    operator = Operator(site, gate, seed, bool(day), tmp_path)
     for _ in range(STEPS):
         operator.step()
     assert operator.tally["loaded"] > 5, operator.tally
