@@ -4,19 +4,19 @@ import re
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from functools import partial, reduce
-from itertools import islice, takewhile
+from itertools import islice
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
-from msgspec import structs
 
 from farspan.errors import BadInput
 from farspan.inputs.changes import check_no_change
 from farspan.inputs.choice import Choice, choose
+from farspan.inputs.days import Days
 from farspan.inputs.decimals import Numbers
-from farspan.inputs.dialect import COMMENT, Dialect, is_number, known_names, sniff
+from farspan.inputs.dialect import Dialect, is_number, known_names, sniff
 from farspan.inputs.entries import Entries, Source, Where
 from farspan.inputs.files import File
 from farspan.inputs.ids import as_texts
@@ -61,14 +61,14 @@ def open_delimited(file: File, options: ReadOptions) -> Source:
             block for block in dialect.syntax.whole_records(blocks) if not block.text.isspace()
         )
         parse = partial(_parse, dialect, choice, spellings)
-        for columns, where, done in map_ahead(
+        for columns, days, where, done in map_ahead(
             parse, bodies, alone=len(head.text) < HEAD_CHARACTERS
         ):
             if len(columns) > 2:
                 columns[2] = numbers.parse(columns[2], where)
             entries = table_entries(columns, where, done)
             check_no_times(file.name, choice.names, entries.values, options)
-            yield entries
+            yield replace(entries, days=days)
 
     reading = f"{choice.describe()}; {dialect.describe()}"
     heading = choice.heading
@@ -76,32 +76,7 @@ def open_delimited(file: File, options: ReadOptions) -> Source:
         heading = heading._replace(header="none")
     elif known_names(dialect.names, options) < 2:
         heading = heading._replace(header="unproven")
-    former = _options_of_0_2(dialect, choice, options)
-    return Source(
-        file.name,
-        "table",
-        read,
-        reading=reading,
-        roles=choice.names,
-        heading=heading,
-        skips_lines=dialect.skipped_lines > 0,
-        as_in_0_2=partial(open_delimited, file, former) if former else None,
-    )
-
-
-def _options_of_0_2(dialect: Dialect, choice: Choice, options: ReadOptions) -> ReadOptions | None:
-    """It took a quoted `# ...` at the top for a comment, and the header 0,1 or 0,1,2,3 for data."""
-    if not dialect.has_header:
-        comments = len(
-            [*takewhile(lambda fields: re.fullmatch(COMMENT, fields[0]), dialect.sample)]
-        )
-        skip_lines = dialect.skipped_lines + comments
-        return structs.replace(options, skip_lines=skip_lines) if comments else None
-    if len(dialect.names) == 3 or dialect.names != [*map(str, range(len(dialect.names)))]:
-        return None
-    places = zip(ROLES, choice.positions, strict=False)
-    columns = {f"{role}_column": f"position:{at + 1}" for role, at in places if at in choice.stored}
-    return structs.replace(options, header=False, **columns)
+    return Source(file.name, "table", read, reading=reading, roles=choice.names, heading=heading)
 
 
 def _choose(file: File, dialect: Dialect, options: ReadOptions) -> Choice:
@@ -152,7 +127,7 @@ def _numeric_times(role: str, texts: list[str]) -> list[str]:
 
 def _parse(
     dialect: Dialect, choice: Choice, spellings: list[Spelling], block: LineBlock
-) -> tuple[list[pa.Array], Where, float]:
+) -> tuple[list[pa.Array], Days | None, Where, float]:
     syntax, positions = dialect.syntax, choice.stored
     raw, block = block, syntax.well_quoted(syntax.standard(block), positions)
     try:
@@ -202,7 +177,8 @@ def _parse(
         unread = replace(unread, text=_empty_blank_lines(unread.text, syntax.separator))
         for at in roles.keys() & positions:
             check_no_escape(_split(unread, dialect, [at])[0].take(kept), roles[at], syntax, where)
-    return list(map(_as_integers, columns)), where, block.done
+    days = choice.days(lambda at: _split(block, dialect, [at])[0].take(kept), len(kept), where)
+    return list(map(_as_integers, columns)), days, where, block.done
 
 
 def _check_no_quoted_padding(block: LineBlock, dialect: Dialect, positions: list[int]) -> None:
