@@ -4,6 +4,7 @@ import re
 from collections.abc import Callable, Sequence
 from datetime import date
 from functools import partial
+from itertools import chain
 from typing import Any, Literal, TypeAlias, get_args
 
 import numpy as np
@@ -25,6 +26,7 @@ from farspan.rows.api import LOAD_NAME, Dataset, Load, LoadRequest
 from farspan.rows.batch import WAITING, Batch, Op
 
 SENDERS = 6
+QUEUED_BATCHES = 1024
 COMMIT_ATTEMPTS = 8  # each fails only if the site has dropped a staged batch since the last
 NO_ROWS = (
     "this correction has an empty list, or a stream without rows, as one is that has been read "
@@ -290,7 +292,9 @@ def _stage(
     elif load.bounds != staged.bounds:
         staged.split_at(load.bounds)
     with Pool(SENDERS) as pool:
-        for sent, _ in enumerate(pool.map(send, load.missing), 1):
+        starts = range(0, len(load.missing), QUEUED_BATCHES)
+        queues = (pool.map(send, load.missing[at : at + QUEUED_BATCHES]) for at in starts)
+        for sent, _ in enumerate(chain.from_iterable(queues), 1):
             on_progress("saving", (load.batches - len(load.missing) + sent) / load.batches)
 
 
