@@ -58,7 +58,7 @@ class Admin:
                 workload.lives[site] += 1
                 yield disaster
                 disaster.kept = self._survivors(list(before))
-            self._settle(disaster, list(before)[len(disaster.kept) :], reload)
+            self._settle(disaster, dict(list(before.items())[len(disaster.kept) :]), reload)
             self._mend({number: before[number] for number in disaster.kept})
 
     def change(self, change: SiteChange) -> None:
@@ -110,15 +110,19 @@ class Admin:
         insist("its dataset", lambda: self._client.rows.dataset(self._dataset))
         return numbers[: bisect_left(numbers, True, key=lost)]
 
-    def _settle(self, disaster: Disaster, lost: list[int], reload: bool) -> None:
-        """Any loss is known once every site has heard of a new batch. Jobs need the first load."""
+    def _settle(self, disaster: Disaster, lost: dict[int, Receipt], reload: bool) -> None:
+        """Any loss is known once every site has heard of a new batch.
+
+        Jobs need the first load, and a site does not go on without its erasures.
+        """
         fresh_us = self._put(self._workload.next_batch(self._site)).time_us
         insist("marks at every site", lambda: min(self._told_us()) >= fresh_us)
         losses = insist("its losses", lambda: [self._operator.losses()])[0]
         unsettled = [each for each in losses if each.site == self._site and not each.settlement]
         disaster.found_us = [loss.found_us for loss in unsettled]
-        for number in lost if reload else [number for number in lost if number == 0]:
-            self._put(number)
+        for number, receipt in lost.items():
+            if reload or number == 0 or receipt.op == "erase":
+                self._put(number)
         if unsettled:
             word = Resume(rows="reloaded" if reload else "lost")
             insist("a settlement", partial(self._operator.resume, word))

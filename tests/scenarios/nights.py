@@ -205,7 +205,8 @@ class Nights:
             files = self.folder / "chennai" / str(day)
             words = sys.executable, "-c", DYING_LOADER, files, day
             self.run("chennai", *words, code=-signal.SIGKILL)
-            assert str(day) not in self.farspan("chennai", "dataset", "show", "plays")
+            held = json.loads(self.farspan("chennai", "dataset", "show", "plays", "--json"))
+            assert str(day) not in held["days"]
             assert "not yet" in self.farspan("chennai", "rows", "loads", "plays")
 
     def _change_rows(self, verb, *words):
