@@ -369,8 +369,11 @@ def _not_ahead(day: date | str | None) -> Iterator[None]:
     """A site asks for a retry if a day lies ahead by its clocks. By ours too, that is no use."""
     try:
         yield
-    except NotReady:
-        if day and str(day) > str((today := datetime.now(UTC).date()) + timedelta(1)):
+    except NotReady as error:
+        today = datetime.now(UTC).date()
+        if str(error).startswith(f"the load's day is {day}") and str(day) > str(
+            today + timedelta(1)
+        ):
             raise BadInput(f"the load's day is {day}, but today is {today} (UTC)") from None
         raise
 
