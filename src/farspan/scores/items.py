@@ -14,9 +14,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from farspan.concurrency import together_within
+from farspan.heap import release_freed_memory
 from farspan.kernels.jit import aligned
 from farspan.kernels.narrow import SLAB, Narrow, narrow
 from farspan.kernels.rows import Renumbering
+from farspan.kernels.warm import compile_scores
 from farspan.parameters import Floats, Parameters
 from farspan.scores.formulas import ZERO_VARIANCE, Formulas
 from farspan.scores.picks import Ranking
@@ -35,7 +37,7 @@ _RAREST = 0.01  # of the items' typical mean; lower ones count as equally rare
 
 
 class Facts(NamedTuple):
-    """Of some items. The last three are only of the resolved ones."""
+    """Of some items. The last two are only of the resolved ones."""
 
     idf: Floats  # empty if the model has none
     rarity: Floats  # minus the logarithm of the item's popularity
@@ -50,8 +52,8 @@ class Items:
 
     def __init__(self, host: Host, reads: Reads, held: Held) -> None:
         self._host, self._reads, self._held = host, reads, held
-        solution = held.manifest.solution
-        self.k, self.width, self.quality = solution.k, solution.columns, solution.quality
+        self.solution = solution = held.manifest.solution
+        self.k, self.width = solution.k, solution.columns
         self.formulas = formulas = Formulas(held.manifest, held.mean_products)
         real = formulas.variance[formulas.variance > ZERO_VARIANCE * formulas.variance[0]]
         squares = (formulas.mean_square + formulas.variance[0]) / real.min(initial=np.inf)
@@ -66,6 +68,7 @@ class Items:
 
         slots, blocks = asyncio.Semaphore(_BLOCKS_AT_ONCE), range(len(self._held.holders))
         await self._host.io(self._join, await together_within(slots, facts_of, blocks))
+        await self._host.io(compile_scores, self.dtype.name, self.k)
         self._kept = await self._panel(0, self._places_within(KEPT_SHARE))
 
     @property
@@ -109,9 +112,10 @@ class Items:
         idf = np.empty(0, np.float32) if block.idf is None else block.idf.copy()
         rarest = np.float32(_RAREST * (formulas.mean_square / self.width) ** 0.5 or 1)
         rarity = -np.log((np.abs(block.mean) + rarest) / (idf if len(idf) else 1))
+        mean = block.mean.copy()  # a view would keep the whole block
         squares = np.einsum("ij,ij,j->i", loadings, loadings, formulas.deviations**2)
         inverse_length = formulas.scaled(loadings, partial=True)[1]
-        return Facts(idf, rarity, resolved, block.mean[resolved], inverse_length, np.sqrt(squares))
+        return Facts(idf, rarity, resolved, mean, inverse_length, np.sqrt(squares))
 
     def _join(self, parts: list[Facts]) -> None:
         self.facts = facts = Facts._make(map(np.concatenate, zip(*parts, strict=True)))
@@ -119,8 +123,8 @@ class Items:
         self.columns = np.flatnonzero(facts.resolved).astype(np.int32)
         """Of each place."""
         self.places = None if facts.resolved.all() else Renumbering(self.columns, self.width)
-        self.ranking = Ranking.of(facts.length, facts.mean, self.k)
-        self._block_starts = np.cumsum([0, *(len(part.mean) for part in parts)])
+        self.ranking = Ranking.of(facts.length, facts.mean[facts.resolved], self.k)
+        self._block_starts = np.cumsum([0, *(len(part.length) for part in parts)])
 
     async def _panel(self, first: int, stop: int) -> Narrow:
         stop, starts = min(stop, len(self.columns)), self._block_starts
@@ -155,6 +159,11 @@ class Cache:
         self._used_s[key] = time.monotonic()
         return await asyncio.shield(self._loads[key])
 
+    def size_bytes(self) -> int:
+        """What a job that starts now must leave to it."""
+        kept_bytes = sum(self._loads[key].result().size_bytes for key in self._loaded())
+        return min(kept_bytes, self._host.config.memory_bytes // KEPT_SHARE)
+
     async def _load(self, key: tuple[str, ...], held: Held) -> Items:
         items = Items(self._host, self._reads, held)
         try:
@@ -177,8 +186,9 @@ class Cache:
         while True:
             await asyncio.sleep(IDLE_S / 10)
             for key in self._loaded():
-                if time.monotonic() > self._used_s[key] + IDLE_S:
+                if time.monotonic() > self._used_s.get(key, np.inf) + IDLE_S:
                     self._drop(key)
+                    await self._host.io(release_freed_memory)
 
     def _loaded(self) -> list[tuple[str, ...]]:
         return [key for key, load in self._loads.items() if load.done()]
