@@ -69,7 +69,7 @@ def test_one_node_down_and_one_wrong_clock_do_not_move_an_erasures_deadline(at_a
         site.skew_leader(days)
         receipt = await site.rows.put("d", "erasure", ANN, 3600)
         assert abs(receipt.erased_by_us - failpoints.now_us()) < DAY_S * 1e6 / 4
-        assert not site.rows.overdue_erasures()
+        assert not site.rows.holdings("d").erasures[0].overdue
 
     at_a_site(story, window_days=90)
 

@@ -186,10 +186,9 @@ def test_an_erasure_is_overdue_from_its_deadline_until_it_is_done(with_dataset):
         await rows.put("d", "b", one("ann"))
         failpoints.arm(Faults({"rows.before_swap": Trap("raise", times=None)}))
         await rows.put("d", "erasure", ANN, DAY_S)
-        assert not rows.overdue_erasures()
+        assert not rows.holdings("d").erasures[0].overdue
         set_day(1.1)
-        await eventually(rows.overdue_erasures)
-        ((dataset, erasure),) = rows.overdue_erasures()
-        assert (dataset, erasure.batch_id, erasure.done) == ("d", "erasure", False)
+        await eventually(lambda: rows.holdings("d").erasures[0].overdue)
         failpoints.arm(Faults({"rows.before_swap": None}))
-        await eventually(lambda: not rows.overdue_erasures())
+        await eventually(lambda: rows.holdings("d").erasures[0].done)
+        assert not rows.holdings("d").erasures[0].overdue

@@ -1,7 +1,6 @@
-"""Erases keys and readmits them, and tells how far each erasure has come."""
+"""Erases keys and readmits them."""
 
 import asyncio
-from collections.abc import Iterator
 from contextlib import suppress
 from datetime import date
 
@@ -11,7 +10,7 @@ from numpy.typing import NDArray
 from farspan.concurrency import together
 from farspan.errors import Refused, Unavailable
 from farspan.rows import archives, erasures, retention, segment
-from farspan.rows.api import Dataset, Erasure, Readmission, Receipt
+from farspan.rows.api import Dataset, Readmission, Receipt
 from farspan.rows.batch import Batch
 from farspan.rows.batches import Batches
 from farspan.rows.commands.erasing import Erase, Keys, Readmit
@@ -20,12 +19,13 @@ from farspan.rows.legacy.upgrade import id_for_repeat
 from farspan.rows.records import SLOTS, longs
 from farspan.rows.segment import Runs
 from farspan.rows.shards import Shards, split, stored_bytes
-from farspan.rows.state import BUCKET_SLOTS, FOREVER_US, Bar, Ledger, OpenLoad, Segment
+from farspan.rows.state import BUCKET_SLOTS, FOREVER_US, Bar, OpenLoad, Segment
 from farspan.rows.store import Store
 from farspan.specs import Cut
 
 SEARCH_S = 4.0  # that an erasure waits for each of its two searches, since it can do without them
 SEARCHED_FILES = 4096  # of staged batches; if more lie near its keys, it sends them all back
+FEW_SLOTS = 32  # in a part, for which a page of each file is less to read than all between them
 
 Hashes = NDArray[np.uint64]  # distinct and ascending
 
@@ -89,18 +89,6 @@ class Erasing:
                 return done
         raise crowded(dataset.name)
 
-    def progress(self, ledger: Ledger) -> Iterator[Erasure]:
-        """Of the erasures that are under way, and of the latest that are done."""
-        swept, members = self._store.state.swept, self._host.log.members()
-        now_us = self._host.clock.now_us()
-        for batch_id, purge in ledger.purges.items():
-            waiting_for = [node for node in members if swept.get(node, 0) < purge.rewritten_index]
-            rewritten, deadline_us = purge.rewritten_index > 0, purge.deadline_us
-            overdue = deadline_us < now_us and (bool(waiting_for) or not rewritten)
-            yield Erasure(
-                batch_id, purge.rows, deadline_us, rewritten, waiting_for, purge.found, overdue
-            )
-
     async def _count_rows(self, dataset: str, hashes: Hashes) -> int | None:
         """How many of these keys have rows now. None if that cannot be told in time."""
         state, now = self._store.state, Cut(dataset, 0, FOREVER_US, 0)
@@ -110,12 +98,15 @@ class Erasing:
         def count(runs: Runs) -> int:
             return sum(len(part.starts) for part in segment.rows_at(runs, FOREVER_US, only=hashes))
 
+        async def read(own: list[int]) -> int:
+            few = own if len(own) <= FEW_SLOTS else None
+            return await self._shards.read(now, own[0], own[-1] + 1, count, few)
+
         parts = split(0, SLOTS, stored_bytes(state, files, 0, SLOTS), self._shards.part_bytes)
         near = (slots[slice(*slots.searchsorted(part))] for part in parts) if files else ()
-        reads = (self._shards.read(now, int(e[0]), int(e[-1]) + 1, count) for e in near if len(e))
         with suppress(Unavailable, Refused, TimeoutError):
             async with asyncio.timeout(SEARCH_S):
-                return sum([await read for read in reads])
+                return sum([await read(np.unique(own).tolist()) for own in near if len(own)])
         return None
 
     async def _staged_with(self, dataset: str, keys: Keys, hashes: Hashes) -> tuple[int, list[str]]:

@@ -45,7 +45,7 @@ class Repairer:
     async def run(self) -> None:
         log, timing = self._host.log, self._timing
         seen_s: dict[str, float] = {}
-        looked_at, ticks = None, 1
+        looked_at, ticks, rest_until_s = None, 1, 0.0
         while True:
             await asyncio.sleep(ticks * timing.tick_s)
             now_s, live = time.monotonic(), log.live()
@@ -57,6 +57,9 @@ class Repairer:
             }
             if looked_at == (view := (log.applied_index, lasting, live)):
                 continue
+            if looked_at and looked_at[1:] == view[1:] and now_s < rest_until_s:
+                continue  # only the log has moved, as it does all through a load
+            rest_until_s = now_s + timing.pause_s(len(self._store.state.files)) - timing.tick_s
             repairs = self._plan(lasting, live) or self._plan_moves(live)
             results = await asyncio.gather(*(self._repair(*repair) for repair in repairs))
             looked_at = None if repairs else view

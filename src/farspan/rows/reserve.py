@@ -15,7 +15,9 @@ TIMEOUT_S = 1.0
 STARTING_S = 2.0  # a node that cannot join its site's log does not even hear of an erasure
 STUCK_S = 60.0
 
-RELEASE: Method[None, bool | None] = Method("rows.release_reserve", None, bool | None)
+RELEASE: Method[None, bool | None] = Method(
+    "rows.release_reserve", None, bool | None
+)  # 0.4.0 answers
 """Answers whether the disk is full. A node of an earlier release does not say."""
 
 
@@ -25,7 +27,7 @@ class Reserves:
     def __init__(self, host: Host) -> None:
         self._host = host
         self._own = reserve_of(host.config.data_dir)
-        host.rpc.serve(RELEASE, lambda _: host.io(self._release))
+        host.rpc.serve(RELEASE, lambda _: host.io(self._own.release_if_full))
         host.keep_running("rows.reserve", self._release_while_stuck)
 
     def fit_to(self, stored_bytes: int) -> None:
@@ -44,25 +46,15 @@ class Reserves:
 
     async def release_where_full(self) -> None:
         """The site log needs room too, and without it nobody knows which nodes are live."""
-        await self.lack_room()
-
-    async def lack_room(self) -> bool:
-        """Whether full disks keep the site from taking rows. Their reserves are released."""
         host = self._host
 
-        async def ask(node: str) -> bool:
+        async def ask(node: str) -> None:
             with suppress(Unavailable):
-                return bool(await host.rpc.call(node, RELEASE, None, TIMEOUT_S))
-            return False
+                await host.rpc.call(node, RELEASE, None, TIMEOUT_S)
 
         asked = {node: host.spawn(ask(node)) for node in host.log.members()}
-        live = [node for node in host.log.live() if node in asked]
-        roomy = [node for node in live if not await asked[node]]
-        return roomy != live and not host.log.placement().is_enough(roomy)
-
-    def _release(self) -> bool:
-        self._own.release_if_full()
-        return self.is_full()
+        for node in [node for node in host.log.live() if node in asked]:
+            await asked[node]
 
     async def _release_while_stuck(self) -> None:
         """A site without a working log cannot find out what it may delete."""

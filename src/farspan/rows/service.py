@@ -8,12 +8,11 @@ from msgspec.structs import astuple, replace
 
 from farspan.errors import BadInput, Conflict, NotFound, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import losses, retention, segment, waiting
+from farspan.rows import retention, segment, waiting
 from farspan.rows.api import (
     ERASE_WITHIN_S,
     BlockingRow,
     Dataset,
-    Erasure,
     Holdings,
     Load,
     LoadRequest,
@@ -37,6 +36,7 @@ from farspan.rows.compaction import Compactor
 from farspan.rows.dating import Cutoff
 from farspan.rows.erasing import Erasing
 from farspan.rows.expiry import day_of
+from farspan.rows.holdings import holdings_of
 from farspan.rows.intake import Intake
 from farspan.rows.legacy.upgrader import Upgrader
 from farspan.rows.loads import Loads
@@ -368,38 +368,7 @@ class RowService:
 
     def holdings(self, dataset: str) -> Holdings:
         """What the site stores of a dataset, how safely, and how far its erasures have come."""
-        state, ledger, live = self.store.state, self._ledger(dataset), set(self.host.log.live())
-        pieces = [*(piece.file for piece in ledger.pieces), *ledger.awaited_files()]
-        files = [state.files[name] for name in [*ledger.segments, *pieces]]
-        traces = (state.files[name] for name in ledger.archives)  # no job needs a lost one
-        files += [file for file in traces if file.intact_on(live)]
-        holders = [file.intact_on(live) for file in files]
-        lost = losses.unreadable(state, ledger.segments, live)
-        wanted, enough = losses.to_send(state, ledger, lost)
-        return Holdings(
-            ledger.dataset,
-            batches=len(ledger.receipts),
-            last_receipt_index=next((r.index for r in reversed(ledger.receipts.values())), 0),
-            segments=len(ledger.segments),
-            stored_bytes=sum(file.size_bytes for file in files),
-            short_of_copies=len(files) - sum(map(self.host.log.placement().is_safe, holders)),
-            unreadable=holders.count([]),
-            history_from_us=ledger.horizon_us,
-            seals=[
-                Seal(dataset, *seal) for seal in ledger.seals.items() if ledger.is_sealed(seal[0])
-            ],
-            erasures=list(self._erasing.progress(ledger)),
-            batches_to_send=[each.batch_id for each in wanted if not each.load] if enough else None,
-            days=sorted(filter(None, ledger.days())),
-            lost_awaited=len(losses.unreadable(state, ledger.awaited_files(), live)),
-            unreadable_days=sorted(filter(None, {ledger.segments[file].day for file in lost})),
-            loads_to_send=list(dict.fromkeys(e.load for e in wanted if e.load and enough)),
-        )
-
-    def overdue_erasures(self) -> list[tuple[str, Erasure]]:
-        """With its dataset, each erasure whose rows may still be on a disk after its deadline."""
-        ledgers = sorted(self.store.state.ledgers.items())
-        return [(n, e) for n, own in ledgers for e in self._erasing.progress(own) if e.overdue]
+        return holdings_of(self.store, self._ledger(dataset))
 
     async def _pin(self, pin: Pin) -> Cut:
         failpoint("rows.before_cut")

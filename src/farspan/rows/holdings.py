@@ -1,0 +1,47 @@
+"""What a site stores of a dataset, how safely, and how far its erasures have come."""
+
+from farspan.rows import losses
+from farspan.rows.api import Erasure, Holdings, Seal
+from farspan.rows.state import Ledger, Purge
+from farspan.rows.store import Store
+
+
+def holdings_of(store: Store, ledger: Ledger) -> Holdings:
+    """Staged files do not count, since their loader can send them again."""
+    state, log, name = store.state, store.host.log, ledger.dataset.name
+    live = set(log.live())
+    pieces = [*(piece.file for piece in ledger.pieces), *ledger.awaited_files()]
+    files = [state.files[file] for file in [*ledger.segments, *pieces]]
+    traces = (state.files[file] for file in ledger.archives)  # no job needs a lost one
+    files += [file for file in traces if file.intact_on(live)]
+    holders = [file.intact_on(live) for file in files]
+    lost = losses.unreadable(state, ledger.segments, live)
+    wanted, enough = losses.to_send(state, ledger, lost)
+    return Holdings(
+        ledger.dataset,
+        batches=len(ledger.receipts),
+        last_receipt_index=next((r.index for r in reversed(ledger.receipts.values())), 0),
+        segments=len(ledger.segments),
+        stored_bytes=sum(file.size_bytes for file in files),
+        short_of_copies=len(files) - sum(map(log.placement().is_safe, holders)),
+        unreadable=holders.count([]),
+        history_from_us=ledger.horizon_us,
+        seals=[Seal(name, *seal) for seal in ledger.seals.items() if ledger.is_sealed(seal[0])],
+        erasures=[_progress(store, *purge) for purge in ledger.purges.items()],
+        batches_to_send=[each.batch_id for each in wanted if not each.load] if enough else None,
+        days=sorted(filter(None, ledger.days())),
+        lost_awaited=len(losses.unreadable(state, ledger.awaited_files(), live)),
+        unreadable_days=sorted(filter(None, {ledger.segments[file].day for file in lost})),
+        loads_to_send=list(dict.fromkeys(each.load for each in wanted if each.load and enough)),
+    )
+
+
+def _progress(store: Store, batch_id: str, purge: Purge) -> Erasure:
+    """A member that has never started has no rows, so it makes no erasure overdue."""
+    log, swept, rewritten = store.host.log, store.state.swept, purge.rewritten_index > 0
+    waiting_for = [node for node in log.members() if swept.get(node, 0) < purge.rewritten_index]
+    stored = not rewritten or any(map(log.has_joined, waiting_for))
+    overdue = stored and purge.deadline_us < store.host.clock.now_us()
+    return Erasure(
+        batch_id, purge.rows, purge.deadline_us, rewritten, waiting_for, purge.found, overdue
+    )
