@@ -16,3 +16,5 @@
 - **Test.** The tests of erasures in tests/rows/test_dates.py, and tests/jobs/test_erasure_days.py.
 - **Cost.** 7 bytes a key and about 60 an erasure, for good, in the site log's checkpoints. An erasure takes up to 3 s longer if rows of tomorrow are stored.
   If that search fails, it covers tomorrow for all its keys. Each erasure asks the other sites for the time once more, and tells them its day.
+
+The other sites no longer keep the days of erasures, but [their order](lost-erasures.md).

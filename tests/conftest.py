@@ -5,6 +5,7 @@ import os
 import pytest
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # its spinning threads slow the others down
+os.environ.setdefault("FARSPAN_VALIDATE", "1")  # nodes check the rows' table after every entry
 
 # These take a minute or more, so they start first, in this order.
 LONGEST = """

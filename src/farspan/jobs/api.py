@@ -182,6 +182,7 @@ class Sites(Struct, frozen=True, kw_only=True):
     catching_up_with: list[str]  # members whose datasets and models this site has yet to copy
     told_until_us: dict[str, int]  # by member: how far it remembers this site's log
     disputes: list[Finding] = []  # over datasets and models that the sites do not share
+    lost_erasures: list[Finding] = []  # by dataset: what this site must repeat before it resumes
 
 
 class Resume(Spec, frozen=True, kw_only=True):
@@ -189,6 +190,7 @@ class Resume(Spec, frozen=True, kw_only=True):
 
     rows: Literal["reloaded", "lost"]
     note: Annotated[str, Meta(max_length=200)] = ""
+    accept_lost_erasures: bool = False  # go on although some have not been repeated
 
 
 def iso_time(time_us: int) -> str:
@@ -217,8 +219,10 @@ def loss_finding(loss: Loss) -> Finding:
         f"site {loss.site} was wiped or restored from a backup, and {sign}. "
         f"It may lack the rows that it acknowledged{after}"
         + (", and rows erased since then may be back" if after else ""),
-        f"At site {loss.site}, send those loads and erasures again in their order, and run "
-        "`farspan site resume --reloaded`. To go on without them, run "
+        f"At site {loss.site}, "
+        + ("" if after else "first run `farspan site restore` if there is a backup. Then ")
+        + "repeat the loads that `farspan rows loads` lacks (with --replay) and the erasures, in "
+        "their order, and run `farspan site resume --reloaded`. To go on without the loads, run "
         "`farspan site resume --accept-loss` there.",
     )
 

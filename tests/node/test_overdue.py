@@ -1,0 +1,34 @@
+"""An erasure that passes its deadline is a critical problem, and a metric."""
+
+from farspan import Client
+from farspan.rows.batch import Batch
+from farspan.sim.federation import Federation
+from tests.support.waiting import until
+
+
+def test_status_and_metrics_show_an_erasure_that_a_dead_node_holds_up(tmp_path):
+    with Federation(tmp_path, ["a"], 4, None, threads=1) as federation:
+        connection = federation.connect("a")
+
+        def problems():
+            found = connection.call("GET", "/v1/status")["problems"]
+            return [(p["severity"], p["cause"]) for p in found if "erasure" in p["cause"]]
+
+        def has_metric(count):
+            text = bytes(connection.request("GET", "/metrics").body).decode()
+            return f'farspan_dataset_erasures_overdue{{dataset="d"}} {count}.0' in text
+
+        rows = Client(connection).rows
+        rows.create_dataset("d", 2)
+        rows.put("d", "b", Batch(["ann", "bo"], [0, 1, 2], [0, 1], [1, 1]))
+        dead = min(set(federation.nodes("a")) - {federation.leader("a")})
+        federation.kill("a", dead)
+        rows.erase("d", ["bo"], 3600, "in-time")
+        assert not problems() and has_metric(0)
+        rows.erase("d", ["ann"], 0, "late")
+        until(lambda: any(f"disk of node {dead}" in cause for _, cause in problems()))
+        ((severity, cause),) = problems()
+        assert severity == "critical" and "erasure late of dataset d is overdue" in cause
+        assert has_metric(1)
+        federation.start("a", dead)
+        until(lambda: not problems() and has_metric(0))
