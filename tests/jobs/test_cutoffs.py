@@ -5,14 +5,14 @@ import asyncio
 import pytest
 
 from farspan import failpoints
-from farspan.rows.api import Dataset
+from farspan.rows.api import Dataset, LoadRequest
 from farspan.rows.commands.cuts import Summarise
 from farspan.rows.dating import Cutoff, place
 from farspan.rows.service import RowService
 from farspan.rows.state import Ledger
 from farspan.sitelog.host import Host
 from farspan.steady import Instant
-from tests.jobs.stage import SITES, on_stage
+from tests.jobs.stage import COLUMNS, SITES, on_stage
 from tests.support.site import eventually
 
 
@@ -54,8 +54,9 @@ async def test_a_job_keeps_its_cut_when_its_seal_is_withdrawn(stage):
     await stage.submit(wait_for_seal="night")
     await reached.wait()
     site = stage.cluster["b"]
-    for services in site.services.values():
-        services.rows.store.state.ledger("d").unsealed.append("night")
+    again = LoadRequest(op="replace", content="0" * 16, bounds=[0], columns=COLUMNS, seal="night")
+    await stage.rows["b"].begin_load("d", again)
+    assert not stage.services("b").rows.sealed("d", "night")
     await site.stop(await site.leader())
     opened.set()
     assert (await stage.wait()).state == "committed"

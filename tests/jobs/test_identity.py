@@ -89,7 +89,7 @@ async def test_an_open_model_does_not_take_the_names_of_a_later_dataset(stage):
             await asyncio.to_thread(ask)
 
 
-@pytest.mark.parametrize("step", ["begin", "put", "seal"])
+@pytest.mark.parametrize("step", ["begin", "stage", "commit"])
 @on_stage()
 async def test_a_load_does_not_go_on_in_a_later_dataset(stage, monkeypatch, step):
     await declare(stage, ["x", "y"])
@@ -103,9 +103,8 @@ async def test_a_load_does_not_go_on_in_a_later_dataset(stage, monkeypatch, step
 
     monkeypatch.setattr(RowService, step, late)
     table = pa.table({"user": ["u"], "item": ["x"]})
-    sealing = {"seal": "night"} if step == "seal" else {}
-    with pytest.raises(Conflict, match="declared anew"):
-        await asyncio.to_thread(client(stage, "b").ingest, "named", table, **sealing)
+    with pytest.raises(Conflict, match="declared anew" if step == "begin" else "no longer open"):
+        await asyncio.to_thread(client(stage, "b").ingest, "named", table, seal="night")
     holdings = await stage.rows["b"].holdings("named")
     assert (holdings.batches, holdings.seals) == (0, [])
 

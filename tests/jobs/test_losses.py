@@ -71,7 +71,7 @@ async def test_a_restored_site_is_found_though_it_loads_more_than_it_lost_and_no
 
     await stage.lose("c")  # now it has lost the record of that loss too
     await named_everywhere(stage, "c")
-    await stage.operator["c"].resume(Resume(rows="lost"))
+    await stage.operator["c"].resume(Resume(rows="lost", accept_lost_erasures=True))
     losses = (await stage.commit("j5")).losses
     assert [each.settlement.rows for each in losses] == ["reloaded", "lost"]
 

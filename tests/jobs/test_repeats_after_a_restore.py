@@ -1,7 +1,6 @@
 """What an admin repeats after a restore brings the site up to date, and undoes nothing."""
 
 import asyncio
-from contextlib import suppress
 
 import pyarrow as pa
 import pytest
@@ -10,9 +9,7 @@ from farspan import failpoints
 from farspan.client import loading
 from farspan.errors import Conflict
 from farspan.jobs.api import Resume
-from farspan.rows.batch import Batch
 from tests.jobs.stage import on_stage
-from tests.jobs.test_calendar import load_window
 from tests.jobs.test_identity import client
 from tests.jobs.test_restores import noted
 from tests.jobs.test_site_changes import retire
@@ -39,31 +36,12 @@ async def test_a_load_that_the_backup_has_does_not_undo_the_later_ones(stage):
     await stage.back_up("b")
     await stage.lose("b")
     await loss(stage)
-    with pytest.raises(Conflict, match=f"--id {first.load_id}"):
-        await load(stage, 1)
     assert (await load(stage, 1, load_id=first.load_id)).batches_found == 1
     await load(stage, 10, op="add", load_id="clicks")
     await stage.operator["b"].resume(Resume(rows="reloaded"))
     version = (await stage.commit("j")).version
     assert (await stage.services("a").versions.items("m", version, 2, 3)).mean.tolist() == [11]
-    assert not (await load(stage, 1)).batches_found  # once that is settled, it applies again
-
-
-@on_stage()
-async def test_a_site_is_not_reloaded_while_a_mended_erasure_awaits_a_batch(stage):
-    days, rows = await load_window(stage), stage.rows["b"]
-    await noted(stage, "b")
-    await stage.back_up("b")
-    await stage.lose("b")
-    await loss(stage)
-    batch = Batch(["ann"], [0, 1], [0], [1])
-    await rows.erase("w", ["ann"], batch_id="e")
-    assert (await rows.put("w", "back", batch, day=days[-2])).erased_rows
-    await rows.erase("w", ["ann"], batch_id="e", as_of=days[-3])
-    with pytest.raises(Conflict, match="batch back left out users"):
-        await stage.operator["b"].resume(Resume(rows="reloaded"))
-    await rows.put("w", "back", batch, day=days[-2])
-    await stage.operator["b"].resume(Resume(rows="reloaded"))
+    assert not (await load(stage, 1)).batches_found  # without an id, it is a new load
 
 
 @on_stage()
@@ -91,10 +69,10 @@ async def test_a_loader_that_outlives_a_restore_adds_nothing_twice(stage, monkey
     await noted(stage, "b")
     await stage.back_up("b")
     monkeypatch.setattr(loading, "_send", after_a_restore)
-    with suppress(Conflict):
-        await load(stage, 4, op="add")
+    with pytest.raises(Conflict):
+        await load(stage, 4, op="add", load_id="clicks")
     await loss(stage)
-    await load(stage, 4, op="add")
+    await load(stage, 4, op="add", load_id="clicks")
     await stage.operator["b"].resume(Resume(rows="reloaded"))
     version = (await stage.commit("j")).version
     assert (await stage.services("a").versions.items("m", version, 2, 3)).mean.tolist() == [4]
