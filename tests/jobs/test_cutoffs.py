@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from farspan import failpoints
-from farspan.rows.api import Dataset, LoadRequest
+from farspan.rows.api import BUCKETS, Dataset, LoadRequest
 from farspan.rows.commands.cuts import Summarise
 from farspan.rows.dating import Cutoff, place
 from farspan.rows.service import RowService
@@ -54,7 +54,9 @@ async def test_a_job_keeps_its_cut_when_its_seal_is_withdrawn(stage):
     await stage.submit(wait_for_seal="night")
     await reached.wait()
     site = stage.cluster["b"]
-    again = LoadRequest(op="replace", content="0" * 16, bounds=[0], columns=COLUMNS, seal="night")
+    again = LoadRequest(
+        op="replace", content="0" * 16, bounds=[0, BUCKETS], columns=COLUMNS, seal="night"
+    )
     await stage.rows["b"].begin_load("d", again)
     assert not stage.services("b").rows.sealed("d", "night")
     await site.stop(await site.leader())

@@ -6,7 +6,7 @@ import pyarrow as pa
 import pytest
 
 from farspan import failpoints
-from farspan.client import loading
+from farspan.client.rows import RowsClient
 from farspan.errors import Conflict
 from farspan.jobs.api import Resume
 from tests.jobs.stage import on_stage
@@ -59,16 +59,16 @@ async def test_a_wiped_site_copies_the_versions_that_only_one_other_keeps(stage)
 
 @on_stage()
 async def test_a_loader_that_outlives_a_restore_adds_nothing_twice(stage, monkeypatch):
-    loop, send = asyncio.get_running_loop(), loading._send
+    loop, send = asyncio.get_running_loop(), RowsClient.stage_batch
 
     def after_a_restore(*arguments):
-        monkeypatch.setattr(loading, "_send", send)
+        monkeypatch.setattr(RowsClient, "stage_batch", send)
         asyncio.run_coroutine_threadsafe(stage.lose("b"), loop).result()
         return send(*arguments)
 
     await noted(stage, "b")
     await stage.back_up("b")
-    monkeypatch.setattr(loading, "_send", after_a_restore)
+    monkeypatch.setattr(RowsClient, "stage_batch", after_a_restore)
     with pytest.raises(Conflict):
         await load(stage, 4, op="add", load_id="clicks")
     await loss(stage)
