@@ -18,7 +18,7 @@ import numpy as np
 from farspan.client.rows import RowsClient
 from farspan.rows.api import BUCKETS, LoadRequest
 from farspan.rows.batch import Batch
-from farspan.rows.segment import buckets_of, hash_keys
+from farspan.rows.segments.segment import buckets_of, hash_keys
 from farspan.rows.state import State
 from farspan.rows.texts import Texts
 from farspan.sim.federation import Federation

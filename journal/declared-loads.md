@@ -64,7 +64,7 @@ FIGURES
 
 ## Checks
 
-`rows/invariants.py` says what holds of the table, and tests check it after every entry. `tests/rows/test_table.py` applies random entries, each also
+`rows/table/invariants.py` says what holds of the table, and tests check it after every entry. `tests/rows/test_table.py` applies random entries, each also
 twice and to a copy that has been through a checkpoint, against a plain model. `test_history.py` does so with real files, compaction and pinned cuts.
 
 One wrong guess: a rerun of committed lines was first taken for no change at all. But it says that those lines are the newest, and a slower run that had

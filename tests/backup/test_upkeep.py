@@ -8,7 +8,7 @@ from farspan import failpoints
 from farspan.backup.manifest import Item, expired
 from farspan.backup.transfer import Transfer
 from farspan.errors import BadInput, NotReady
-from farspan.rows.compaction import SMALL_SEGMENTS
+from farspan.rows.storage.compaction import SMALL_SEGMENTS
 from tests.backup.staged import backups, copies_in_log, copies_on_disk, hold_uploads, resume, wipe
 from tests.jobs.stage import SITES, on_stage
 from tests.jobs.test_pasts import commit_and_close

@@ -9,8 +9,9 @@ from farspan.client.loading import ingest
 from farspan.client.rows import RowsClient
 from farspan.errors import BadInput, Conflict, TooLarge, Unavailable
 from farspan.inputs import tables
-from farspan.rows import fold, intake
 from farspan.rows.batch import Batch
+from farspan.rows.segments import fold
+from farspan.rows.writing import intake
 from tests.inputs.site import (
     LINES,
     OTHER,

@@ -18,7 +18,7 @@ from farspan.inputs.sources import open_sources
 from farspan.inputs.staging import Staged
 from farspan.rows import batch
 from farspan.rows.api import BUCKETS
-from farspan.rows.segment import hash_keys
+from farspan.rows.segments.segment import hash_keys
 from tests.inputs.support import dense_rows, rows_of
 
 

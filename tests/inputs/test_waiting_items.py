@@ -5,9 +5,9 @@ import pytest
 import scipy.sparse as sp
 
 from farspan.errors import BadInput, Conflict, Unavailable
-from farspan.rows import waiting
 from farspan.rows.api import RowShard
 from farspan.rows.batch import WAITING, Batch
+from farspan.rows.reading import waiting
 from tests.inputs.site import LINES
 from tests.rows.support import destroy
 

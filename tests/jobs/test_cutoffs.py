@@ -7,9 +7,9 @@ import pytest
 from farspan import failpoints
 from farspan.rows.api import BUCKETS, Dataset, LoadRequest
 from farspan.rows.commands.cuts import Summarise
-from farspan.rows.dating import Cutoff, place
 from farspan.rows.service import RowService
 from farspan.rows.state import Ledger
+from farspan.rows.table.dating import Cutoff, place
 from farspan.sitelog.host import Host
 from farspan.steady import Instant
 from tests.jobs.stage import COLUMNS, SITES, on_stage

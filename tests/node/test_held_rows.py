@@ -8,10 +8,10 @@ import numpy as np
 
 from farspan.client.rows import RowsClient
 from farspan.node.device import open_device
-from farspan.rows import pages
 from farspan.rows.batch import Batch
+from farspan.rows.segments import pages
 from farspan.rows.service import RowService
-from farspan.rows.store import READ_WHOLE
+from farspan.rows.storage.store import READ_WHOLE
 from farspan.runtime.scratch import Key
 from farspan.runtime.service import Engine
 from farspan.versions.service import VersionService
@@ -50,7 +50,7 @@ def test_an_erasure_is_confirmed_only_once_the_scratch_of_earlier_cuts_is_gone(
 
 
 def test_a_node_whose_own_copy_stalls_reads_the_other(tmp_path, monkeypatch):
-    monkeypatch.setattr("farspan.rows.store.PATIENCE_S", 0.2)
+    monkeypatch.setattr("farspan.rows.storage.store.PATIENCE_S", 0.2)
 
     async def main():
         async with Cluster(tmp_path, RowService) as cluster:

@@ -5,11 +5,11 @@ import math
 
 import numpy as np
 
-from farspan.rows import pages, segment
 from farspan.rows.api import BUCKETS, LoadRequest
 from farspan.rows.batch import Batch
-from farspan.rows.records import SLOTS
-from farspan.rows.segment import FOREVER_US, Run, Runs, hash_keys
+from farspan.rows.segments import pages, segment
+from farspan.rows.segments.records import SLOTS
+from farspan.rows.segments.segment import FOREVER_US, Run, Runs, hash_keys
 from farspan.rows.service import RowService
 from farspan.rows.texts import Texts
 from farspan.rows.timing import Timing

@@ -5,9 +5,10 @@ import asyncio
 import pytest
 
 from farspan.errors import Conflict
-from farspan.rows import archives, forgotten
 from farspan.rows.batch import Batch
 from farspan.rows.commands import batches
+from farspan.rows.table import forgotten
+from farspan.rows.writing import archives
 from tests.rows.support import destroy, hash_of, quick_service, snapshot
 from tests.rows.test_retention import one
 from tests.support.site import Cluster, eventually

@@ -5,11 +5,11 @@ from datetime import timedelta
 
 import pytest
 
-from farspan.rows import stubs
 from farspan.rows.batch import Batch
-from farspan.rows.records import SLOTS
-from farspan.rows.store import Range
-from farspan.rows.sweeper import Sweeper
+from farspan.rows.reading import stubs
+from farspan.rows.segments.records import SLOTS
+from farspan.rows.storage.store import Range
+from farspan.rows.storage.sweeper import Sweeper
 from tests.rows.support import disks_with, hash_of, quick_service, snapshot
 from tests.rows.test_retention import noon, one, set_day, today  # noqa: F401
 from tests.support.site import Cluster, eventually

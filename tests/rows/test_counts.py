@@ -7,10 +7,11 @@ import numpy as np
 import pytest
 
 from farspan.errors import Unavailable
-from farspan.rows import pages, stubs
 from farspan.rows.batch import Batch
-from farspan.rows.records import SLOTS, mix
-from farspan.rows.store import Range
+from farspan.rows.reading import stubs
+from farspan.rows.segments import pages
+from farspan.rows.segments.records import SLOTS, mix
+from farspan.rows.storage.store import Range
 from tests.rows.support import quick_service
 from tests.support.site import Cluster, eventually
 

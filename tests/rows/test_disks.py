@@ -11,13 +11,13 @@ from farspan import failpoints
 from farspan.disk import reserve_of
 from farspan.errors import Unavailable
 from farspan.failpoints import Faults
-from farspan.rows import pages
 from farspan.rows.batch import Batch
 from farspan.rows.commands.loads import StageBatch
-from farspan.rows.intake import Kept
-from farspan.rows.repair import Repairer
-from farspan.rows.reserve import Reserves
-from farspan.rows.store import Whole
+from farspan.rows.segments import pages
+from farspan.rows.storage.repair import Repairer
+from farspan.rows.storage.reserve import Reserves
+from farspan.rows.storage.store import Whole
+from farspan.rows.writing.intake import Kept
 from tests.rows.support import (
     destroy,
     expected_rows,

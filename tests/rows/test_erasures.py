@@ -8,9 +8,9 @@ import pytest
 from farspan import failpoints
 from farspan.errors import Conflict
 from farspan.failpoints import Faults, Trap
-from farspan.rows import erasing
 from farspan.rows.batch import Batch
-from farspan.rows.erasures import MARK_BYTES
+from farspan.rows.table.erasures import MARK_BYTES
+from farspan.rows.writing import erasing
 from tests.rows.support import (
     destroy,
     disks_with,

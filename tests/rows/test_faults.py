@@ -14,9 +14,11 @@ import pytest
 from farspan import failpoints
 from farspan.errors import Refused, Unavailable
 from farspan.failpoints import Faults, Trap
-from farspan.rows import ageing, compaction, pages, segment, shards
 from farspan.rows.batch import Batch
-from farspan.rows.sweeper import Sweeper
+from farspan.rows.reading import shards
+from farspan.rows.segments import pages, segment
+from farspan.rows.storage import ageing, compaction
+from farspan.rows.storage.sweeper import Sweeper
 from tests.rows.support import (
     COLUMNS,
     copies_on,

@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 
 from farspan.errors import Conflict, Refused
-from farspan.rows import ageing, compaction, shards
+from farspan.rows.reading import shards
+from farspan.rows.storage import ageing, compaction
 from tests.rows.support import expected_rows, random_batch, request_for, snapshot, stage
 from tests.rows.test_retention import DAY_S, noon, set_day  # noqa: F401
 

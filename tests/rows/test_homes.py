@@ -4,9 +4,10 @@ import asyncio
 from collections import Counter
 
 from farspan.dataflow.homes import at_home, home
-from farspan.rows import repair, shards
 from farspan.rows.batch import Batch
-from farspan.rows.records import SLOTS
+from farspan.rows.reading import shards
+from farspan.rows.segments.records import SLOTS
+from farspan.rows.storage import repair
 from farspan.runtime.placement import place
 from tests.rows.support import expected_rows, healed, load, quick_service, snapshot
 from tests.support.site import Cluster, eventually

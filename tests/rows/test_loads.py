@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from farspan.errors import BadInput, Conflict, NotReady, Unavailable
-from farspan.rows import compaction
 from farspan.rows.batch import Batch
 from farspan.rows.commands import batches, loads
+from farspan.rows.storage import compaction
 from tests.rows.support import (
     destroy,
     disks_with,

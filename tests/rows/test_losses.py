@@ -15,9 +15,10 @@ from farspan.client.loading import ingest
 from farspan.disk import Reserve
 from farspan.errors import Conflict, Unavailable
 from farspan.failpoints import Faults
-from farspan.rows import ageing, compaction, shards
 from farspan.rows.api import Items
 from farspan.rows.batch import Batch
+from farspan.rows.reading import shards
+from farspan.rows.storage import ageing, compaction
 from tests.rows.support import (
     COLUMNS,
     destroy,

@@ -6,11 +6,12 @@ import numpy as np
 import pytest
 
 from farspan.errors import BadInput, TooLarge
-from farspan.rows import fold, pages, planes, segment, wire
+from farspan.rows import wire
 from farspan.rows.batch import Batch
-from farspan.rows.records import SLOTS
-from farspan.rows.segment import FOREVER_US
-from farspan.rows.wire_reader import Reader
+from farspan.rows.segments import fold, pages, planes, segment
+from farspan.rows.segments.records import SLOTS
+from farspan.rows.segments.segment import FOREVER_US
+from farspan.rows.writing.wire_reader import Reader
 from tests.rows.support import (
     COLUMNS,
     expected_fold,

@@ -13,10 +13,11 @@ from farspan.client.loading import ingest
 from farspan.client.rows import RowsClient
 from farspan.errors import BadInput, Conflict, NotFound, Refused, Unavailable
 from farspan.failpoints import Faults, Trap
-from farspan.rows import ageing, compaction, shards
 from farspan.rows.api import Items
 from farspan.rows.batch import Batch
 from farspan.rows.expiry import day_of
+from farspan.rows.reading import shards
+from farspan.rows.storage import ageing, compaction
 from tests.rows.support import (
     COLUMNS,
     destroy,

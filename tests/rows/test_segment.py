@@ -2,10 +2,10 @@ import numpy as np
 import pytest
 
 from farspan.errors import BadInput, TooLarge, Unavailable
-from farspan.rows import pages, records, segment
 from farspan.rows.batch import MAX_BATCH_ROWS, Batch
-from farspan.rows.records import SLOTS
-from farspan.rows.segment import FOREVER_US
+from farspan.rows.segments import pages, records, segment
+from farspan.rows.segments.records import SLOTS
+from farspan.rows.segments.segment import FOREVER_US
 from farspan.rows.texts import Texts
 from tests.rows.support import (
     COLUMNS,

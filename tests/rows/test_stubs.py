@@ -6,9 +6,10 @@ from datetime import timedelta
 import numpy as np
 import pytest
 
-from farspan.rows import ageing, compaction, shards, stubs
 from farspan.rows.batch import WAITING, Batch
-from farspan.rows.shards import Only
+from farspan.rows.reading import shards, stubs
+from farspan.rows.reading.shards import Only
+from farspan.rows.storage import ageing, compaction
 from tests.rows.support import COLUMNS, quick_service, random_batch, rows_of
 from tests.rows.test_retention import DAY_S, noon, set_day, today  # noqa: F401
 from tests.support.site import Cluster, eventually

@@ -13,7 +13,6 @@ import numpy as np
 import pytest
 
 from farspan.errors import FarspanError
-from farspan.rows import erasing, erasures, invariants, retention, segment
 from farspan.rows.api import BUCKETS, Dataset, LoadRequest
 from farspan.rows.commands import Command, apply
 from farspan.rows.commands.batches import PutBatch, Saved, SealLabel, When
@@ -29,8 +28,11 @@ from farspan.rows.commands.loads import (
 )
 from farspan.rows.commands.upkeep import Drop, Forget, Mark
 from farspan.rows.legacy.upgrade import Upgrade
+from farspan.rows.segments import segment
 from farspan.rows.state import File, State
+from farspan.rows.table import erasures, invariants, retention
 from farspan.rows.texts import Texts
+from farspan.rows.writing import erasing
 from farspan.sitelog.table import Entry
 from farspan.steady import Instant
 

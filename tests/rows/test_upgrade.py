@@ -8,16 +8,17 @@ from msgspec.structs import replace
 
 from farspan import failpoints
 from farspan.errors import Conflict, NotReady, Unavailable
-from farspan.rows import erasures, segment
 from farspan.rows.api import BUCKETS, Receipt
 from farspan.rows.batch import Batch
 from farspan.rows.commands import batches
-from farspan.rows.intake import Kept
 from farspan.rows.legacy import state as former
 from farspan.rows.legacy import upgrader
 from farspan.rows.legacy.batches import Record
 from farspan.rows.legacy.loads import Begin
 from farspan.rows.legacy.upgrader import Upgrader
+from farspan.rows.segments import segment
+from farspan.rows.table import erasures
+from farspan.rows.writing.intake import Kept
 from tests.rows.support import (
     COLUMNS,
     destroy,

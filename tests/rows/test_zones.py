@@ -8,11 +8,12 @@ import pytest
 
 from farspan.dataflow.homes import home
 from farspan.errors import Unavailable
-from farspan.rows import repair, shards
 from farspan.rows.batch import Batch
-from farspan.rows.records import SLOTS
-from farspan.rows.segment import digest_of
-from farspan.rows.store import Store
+from farspan.rows.reading import shards
+from farspan.rows.segments.records import SLOTS
+from farspan.rows.segments.segment import digest_of
+from farspan.rows.storage import repair
+from farspan.rows.storage.store import Store
 from tests.rows.support import copies_on, expected_rows, load, quick_service, snapshot
 from tests.support.site import Cluster, eventually
 

@@ -5,9 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from farspan.rows import pages, segment
 from farspan.rows.batch import Batch
-from farspan.rows.records import SLOTS
+from farspan.rows.segments import pages, segment
+from farspan.rows.segments.records import SLOTS
 from farspan.sim.local_rows import LocalRows
 
 COLUMNS = 12

@@ -11,7 +11,7 @@ from msgspec import Struct
 from farspan.backup.contents import row_copies, version_jobs
 from farspan.errors import Unavailable
 from farspan.rows.service import RowService
-from farspan.rows.sweeper import Kept
+from farspan.rows.storage.sweeper import Kept
 from farspan.sitelog.host import Host
 from farspan.sitelog.table import Entry
 from farspan.versions.service import VersionService

@@ -18,7 +18,7 @@ from farspan.disk import write_durably
 from farspan.errors import BadInput, NotFound, Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows.service import RowService
-from farspan.rows.store import Whole
+from farspan.rows.storage.store import Whole
 from farspan.sitelog.host import Host
 from farspan.transport.api import Answer, Method, Request
 from farspan.transport.authority import AUTHORITY_FILE

@@ -12,8 +12,8 @@ from farspan.jobs.agreement import columns_here, dataset_of
 from farspan.jobs.api import Finding
 from farspan.jobs.site import SiteServices
 from farspan.jobs.state import Job
-from farspan.rows.dating import Cutoff
 from farspan.rows.state import FOREVER_US
+from farspan.rows.table.dating import Cutoff
 from farspan.specs import Cut
 
 OnStep: TypeAlias = Callable[[str, Finding | None], None]

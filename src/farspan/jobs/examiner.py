@@ -6,7 +6,7 @@ import time
 from farspan.disk import write_atomically
 from farspan.errors import FarspanError, Unavailable
 from farspan.jobs.checkup import Checkup
-from farspan.rows.reserve import Reserves
+from farspan.rows.storage.reserve import Reserves
 from farspan.sitelog.host import Host
 from farspan.transport.api import Method
 

@@ -59,7 +59,7 @@ def compile_for_job(width: int, crowded: bool) -> None:
 
 
 def _hash_keys() -> None:
-    from farspan.rows.segment import hash_keys
+    from farspan.rows.segments.segment import hash_keys
     from farspan.rows.texts import Texts
 
     hash_keys(Texts.of(["key"]))

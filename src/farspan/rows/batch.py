@@ -13,7 +13,7 @@ from farspan.rows.texts import Texts, TextsLike, check_offsets, offsets_of, take
 from farspan.specs import MAX_COLUMNS
 
 if TYPE_CHECKING:
-    from farspan.rows.wire_reader import Reader
+    from farspan.rows.writing.wire_reader import Reader
 
 Op = Literal["replace", "add", "erase"]
 OPS: tuple[Op, ...] = ("replace", "add", "erase")
@@ -169,7 +169,7 @@ class Batch:
     @classmethod
     def decode(cls, body: Body) -> "Batch":
         """Check and read what `encode` wrote, or format 1. Arrays may share memory with `body`."""
-        from farspan.rows.wire_reader import Reader
+        from farspan.rows.writing.wire_reader import Reader
 
         header, reader = _Header.of(body), Reader(memoryview(body)[_HEADER.size :])
         rows, entries = header.rows, header.entries

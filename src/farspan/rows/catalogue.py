@@ -13,7 +13,6 @@ from numpy.typing import NDArray
 
 from farspan.codec import exact
 from farspan.errors import BadInput, Conflict, Forbidden, NotFound, TooLarge
-from farspan.rows import losses
 from farspan.rows.api import MAX_ITEM_BYTES, MAX_ITEMS, Dataset, Items
 from farspan.rows.commands.datasets import (
     FORKED,
@@ -24,12 +23,13 @@ from farspan.rows.commands.datasets import (
     SetApart,
     check_window,
 )
-from farspan.rows.pages import Bytes
-from farspan.rows.resending import restore
-from farspan.rows.segment import digest_of, hash_keys
+from farspan.rows.segments.pages import Bytes
+from farspan.rows.segments.segment import digest_of, hash_keys
 from farspan.rows.state import Deletion, File, Ledger, Piece
-from farspan.rows.store import Store
+from farspan.rows.storage.store import Store
+from farspan.rows.table import losses
 from farspan.rows.texts import Texts, offsets_of
+from farspan.rows.writing.resending import restore
 from farspan.specs import MAX_COLUMNS, new_id
 
 CACHED_S = 300.0  # how long names stay in memory after their last use

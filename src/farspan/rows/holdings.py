@@ -1,9 +1,9 @@
 """What a site stores of a dataset, how safely, and how far its erasures have come."""
 
-from farspan.rows import losses
 from farspan.rows.api import Erasure, Holdings, Seal
 from farspan.rows.state import Ledger, Purge
-from farspan.rows.store import Store
+from farspan.rows.storage.store import Store
+from farspan.rows.table import losses
 
 
 def holdings_of(store: Store, ledger: Ledger) -> Holdings:

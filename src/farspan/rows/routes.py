@@ -9,7 +9,6 @@ from aiohttp import web
 from msgspec import Meta
 
 from farspan.errors import BadInput, NotFound
-from farspan.rows import json_batch
 from farspan.rows.api import (
     BUCKETS,
     ERASE_WITHIN_S,
@@ -31,6 +30,7 @@ from farspan.rows.api import (
 )
 from farspan.rows.batch import MAX_BATCH_BYTES, Batch
 from farspan.rows.texts import MAX_TEXT_BYTES
+from farspan.rows.writing import json_batch
 from farspan.specs import Spec
 from farspan.transport.api import ANY_CLIENT, Role
 from farspan.transport.http import (

@@ -8,7 +8,6 @@ from msgspec.structs import astuple, replace
 
 from farspan.errors import BadInput, Conflict, NotFound, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import retention, segment, waiting
 from farspan.rows.api import (
     ERASE_WITHIN_S,
     BlockingRow,
@@ -25,30 +24,33 @@ from farspan.rows.api import (
     Seal,
 )
 from farspan.rows.batch import COLUMN_LIMIT, Batch
-from farspan.rows.batches import Batches
 from farspan.rows.catalogue import Catalogues
 from farspan.rows.commands.batches import SealLabel
 from farspan.rows.commands.cuts import Keep, NoteBlocking, Pin, Release, SetQuarantine, Widen
 from farspan.rows.commands.datasets import Delete, SetApart, Transfer, Unlearn
 from farspan.rows.commands.loads import SetReplaying
 from farspan.rows.commands.upkeep import Drop, EndEpoch
-from farspan.rows.compaction import Compactor
-from farspan.rows.dating import Cutoff
-from farspan.rows.erasing import Erasing
 from farspan.rows.expiry import day_of
 from farspan.rows.holdings import holdings_of
-from farspan.rows.intake import Intake
 from farspan.rows.legacy.upgrader import Upgrader
-from farspan.rows.loads import Loads
-from farspan.rows.repair import Repairer
+from farspan.rows.reading import waiting
+from farspan.rows.reading.shards import Only, Shards
+from farspan.rows.reading.stubs import Listing, Stubs
 from farspan.rows.routes import add_routes
-from farspan.rows.shards import Only, Shards
+from farspan.rows.segments import segment
 from farspan.rows.state import FOREVER_US, Ledger
-from farspan.rows.store import Store
-from farspan.rows.stubs import Listing, Stubs
-from farspan.rows.sweeper import Sweeper
+from farspan.rows.storage.compaction import Compactor
+from farspan.rows.storage.repair import Repairer
+from farspan.rows.storage.store import Store
+from farspan.rows.storage.sweeper import Sweeper
+from farspan.rows.table import retention
+from farspan.rows.table.dating import Cutoff
 from farspan.rows.texts import Texts
 from farspan.rows.timing import Timing
+from farspan.rows.writing.batches import Batches
+from farspan.rows.writing.erasing import Erasing
+from farspan.rows.writing.intake import Intake
+from farspan.rows.writing.loads import Loads
 from farspan.sitelog.host import Host
 from farspan.specs import Cut
 from farspan.steady import Moment

@@ -3,9 +3,10 @@
 import numpy as np
 
 from farspan.kernels.jit import frozen
-from farspan.rows import pages, records, segment, stubs
 from farspan.rows.batch import Batch
-from farspan.rows.records import SLOTS
+from farspan.rows.reading import stubs
+from farspan.rows.segments import pages, records, segment
+from farspan.rows.segments.records import SLOTS
 
 
 def compile_all() -> None:

@@ -20,10 +20,10 @@ from farspan.errors import FarspanError
 from farspan.failpoints import level
 from farspan.heap import release_freed_memory
 from farspan.kernels.runs import Crowded
+from farspan.rows.reading.shards import Only, slots_of
+from farspan.rows.reading.stubs import Listing
 from farspan.rows.service import RowService
-from farspan.rows.shards import Only, slots_of
 from farspan.rows.state import Ledger
-from farspan.rows.stubs import Listing
 from farspan.runtime.scratch import Key, Scratch
 from farspan.runtime.site import NodeSite
 from farspan.runtime.trace import on_disk

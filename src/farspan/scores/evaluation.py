@@ -14,7 +14,7 @@ import numpy as np
 from farspan.arrays import Array, row_of_each_entry
 from farspan.concurrency import together
 from farspan.rows.api import RowShard
-from farspan.rows.shards import OnThread
+from farspan.rows.reading.shards import OnThread
 from farspan.scores.api import Tally
 from farspan.scores.chunk import Csr, Product, by_place, weighted
 from farspan.scores.formulas import Doubles

@@ -11,7 +11,7 @@ from farspan.concurrency import together
 from farspan.kernels.products import MAX_ROWS
 from farspan.parameters import Floats
 from farspan.rows.api import RowShard
-from farspan.rows.shards import OnThread
+from farspan.rows.reading.shards import OnThread
 from farspan.scores.api import NO_PICK
 from farspan.scores.chunk import Csr, Product, Scoring, Signalling
 from farspan.scores.formulas import Doubles

@@ -15,7 +15,7 @@ from farspan.concurrency import both
 from farspan.errors import BadInput, Conflict, NotReady, Refused
 from farspan.failpoints import failpoint
 from farspan.rows.api import Meant
-from farspan.rows.keyed import Keyed, KeyedRows
+from farspan.rows.reading.keyed import Keyed, KeyedRows
 from farspan.rows.service import RowService
 from farspan.rows.state import FOREVER_US
 from farspan.rows.texts import Texts

@@ -19,7 +19,7 @@ from farspan.dataflow.local import LocalSite, Mail
 from farspan.keystream import Key
 from farspan.node.arithmetic import VERSION
 from farspan.parameters import Parameters
-from farspan.rows.records import hash_texts
+from farspan.rows.segments.records import hash_texts
 from farspan.specs import (
     COLD_ALLOWANCE,
     Allowance,

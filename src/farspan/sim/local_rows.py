@@ -13,7 +13,7 @@ from farspan.inputs.ids import distinct
 from farspan.inputs.staging import Staged
 from farspan.kernels.jit import frozen, kernel
 from farspan.rows.batch import Batch
-from farspan.rows.segment import hash_keys
+from farspan.rows.segments.segment import hash_keys
 from farspan.rows.texts import offsets_of
 
 _HIGH = np.uint64(32)

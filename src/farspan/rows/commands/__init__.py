@@ -4,7 +4,6 @@ import os
 from typing import Any
 
 from farspan.errors import Unavailable
-from farspan.rows import invariants
 from farspan.rows.commands.batches import PutBatch, Resent, SealLabel
 from farspan.rows.commands.cuts import (
     Keep,
@@ -50,6 +49,7 @@ from farspan.rows.legacy.batches import EndMend, Record, Remember, SetSeal
 from farspan.rows.legacy.loads import Begin, EndUndo
 from farspan.rows.legacy.upgrade import Returned, Upgrade
 from farspan.rows.state import State
+from farspan.rows.table import invariants
 from farspan.sitelog.table import Entry
 
 VALIDATE = os.environ.get("FARSPAN_VALIDATE") == "1"  # see `invariants`

@@ -6,12 +6,12 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from farspan.errors import Conflict, NotFound, Unavailable
-from farspan.rows import forgotten, losses
 from farspan.rows.api import BUCKETS, Receipt
 from farspan.rows.batch import Op
 from farspan.rows.commands.base import Change, add_file, check_fresh, keep_newest
 from farspan.rows.commands.upkeep import Drop, Forget
 from farspan.rows.state import KEPT_RECEIPTS, KEPT_SEALS, File, Ledger, Segment, State
+from farspan.rows.table import forgotten, losses
 from farspan.sitelog.table import Entry
 from farspan.steady import Instant
 

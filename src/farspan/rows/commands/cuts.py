@@ -5,10 +5,10 @@ from datetime import date
 from msgspec.structs import replace
 
 from farspan.errors import NotFound, Refused, TooLarge
-from farspan.rows import dating
 from farspan.rows.api import BlockingRow, Quarantine
 from farspan.rows.commands.base import Change
 from farspan.rows.state import Ledger, State
+from farspan.rows.table import dating
 from farspan.sitelog.clock import AGREE_US
 from farspan.sitelog.table import Entry
 from farspan.specs import Cut

@@ -12,8 +12,8 @@ from farspan.errors import Conflict
 from farspan.rows.api import Readmission, Receipt
 from farspan.rows.commands.base import Change, add_file, check_fresh
 from farspan.rows.commands.batches import OneBatch, enter
-from farspan.rows.erasures import MARK_BYTES
 from farspan.rows.state import Bar, Ledger, OpenLoad, Purge, State
+from farspan.rows.table.erasures import MARK_BYTES
 from farspan.sitelog.table import Entry
 
 LISTED_BUCKETS = 2**16  # more would not fit into an entry beside the marks

@@ -5,12 +5,12 @@ from datetime import date, timedelta
 from msgspec.structs import replace
 
 from farspan.errors import BadInput, Conflict, Unavailable
-from farspan.rows import losses
 from farspan.rows.api import BUCKETS, Load, LoadRequest, Receipt
 from farspan.rows.commands.base import Change, add_file, check_fresh, keep_newest
 from farspan.rows.commands.batches import Saved, When, enter, note_rows, seal
 from farspan.rows.legacy.upgrade import as_correction_of_half_done, note_rerun
 from farspan.rows.state import Ledger, OpenLoad, Retirement, Staged, State
+from farspan.rows.table import losses
 from farspan.sitelog.table import Entry
 
 KEPT_LOADS = 100_000

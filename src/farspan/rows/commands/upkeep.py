@@ -5,10 +5,10 @@ from datetime import date
 from msgspec import field
 
 from farspan.errors import Unavailable
-from farspan.rows import retention
 from farspan.rows.commands.base import Change, add_file, check_fresh
 from farspan.rows.legacy import takeover
 from farspan.rows.state import File, Retirement, Segment, State
+from farspan.rows.table import retention
 from farspan.sitelog.table import Entry
 
 KEPT_PURGES = 1000  # finished ones

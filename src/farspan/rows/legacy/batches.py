@@ -6,7 +6,6 @@ from itertools import takewhile
 from msgspec.structs import replace
 
 from farspan.errors import Conflict, NotFound, Unavailable
-from farspan.rows import forgotten
 from farspan.rows.api import Receipt
 from farspan.rows.batch import Op
 from farspan.rows.commands.base import Change, add_file, check_fresh, keep_newest
@@ -24,6 +23,7 @@ from farspan.rows.state import (
     Segment,
     State,
 )
+from farspan.rows.table import forgotten
 from farspan.sitelog.table import Entry
 from farspan.steady import Instant
 

@@ -7,12 +7,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from farspan.errors import Conflict
-from farspan.rows import forgotten
 from farspan.rows.api import Receipt
-from farspan.rows.erasures import MARK_BYTES, packed, unpacked
 from farspan.rows.expiry import day_of, start_us
 from farspan.rows.legacy.state import UNDO, Erased, FormerRemains, load_id_of, origin_id
 from farspan.rows.state import FOREVER_US, Ledger
+from farspan.rows.table import forgotten
+from farspan.rows.table.erasures import MARK_BYTES, packed, unpacked
 
 MANY_KEYS = 1000  # from here on, an erasure is worth a search for its keys in earlier ones
 

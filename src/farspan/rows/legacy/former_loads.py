@@ -8,10 +8,10 @@ from itertools import accumulate
 
 from msgspec.structs import replace
 
-from farspan.rows import retention
 from farspan.rows.expiry import day_of, start_us
 from farspan.rows.legacy.state import Load, LoadRequest, load_id_of, load_name_of
 from farspan.rows.state import FOREVER_US, KEPT_RECEIPTS, Ledger
+from farspan.rows.table import retention
 
 
 def begin(ledger: Ledger, request: LoadRequest, new: Load) -> Load | None:

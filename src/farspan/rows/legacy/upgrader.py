@@ -9,14 +9,15 @@ import numpy as np
 
 from farspan.concurrency import wait_at_most
 from farspan.errors import Conflict, NotFound, NotReady, Refused, Unavailable
-from farspan.rows import erasures, losses, retention, segment
-from farspan.rows.erasures import Marks
 from farspan.rows.legacy.upgrade import Returned, Upgrade
-from farspan.rows.records import SLOTS, longs
-from farspan.rows.segment import Runs
-from farspan.rows.shards import Shards, overlapping, split, stored_bytes
+from farspan.rows.reading.shards import Shards, overlapping, split, stored_bytes
+from farspan.rows.segments import segment
+from farspan.rows.segments.records import SLOTS, longs
+from farspan.rows.segments.segment import Runs
 from farspan.rows.state import FOREVER_US
-from farspan.rows.store import Store
+from farspan.rows.storage.store import Store
+from farspan.rows.table import erasures, losses, retention
+from farspan.rows.table.erasures import Marks
 from farspan.rows.timing import Timing
 from farspan.specs import Cut
 

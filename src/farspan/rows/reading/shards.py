@@ -12,14 +12,15 @@ from numpy.typing import NDArray
 
 from farspan.concurrency import Wakeup, together
 from farspan.errors import BadInput, Unavailable
-from farspan.rows import retention, segment
 from farspan.rows.api import Receipt, RowShard
-from farspan.rows.pages import PAGE_BYTES
-from farspan.rows.records import SLOTS
-from farspan.rows.segment import Run, Runs, Slice
+from farspan.rows.reading.stubs import READ_STUBS, Listing
+from farspan.rows.segments import segment
+from farspan.rows.segments.pages import PAGE_BYTES
+from farspan.rows.segments.records import SLOTS
+from farspan.rows.segments.segment import Run, Runs, Slice
 from farspan.rows.state import FOREVER_US, Retirement, Segment, State
-from farspan.rows.store import READ_PAGES, Pages, Range, Store
-from farspan.rows.stubs import READ_STUBS, Listing
+from farspan.rows.storage.store import READ_PAGES, Pages, Range, Store
+from farspan.rows.table import retention
 from farspan.specs import Cut
 from farspan.transport.api import Method
 

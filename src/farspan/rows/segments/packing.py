@@ -13,9 +13,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from farspan.kernels.jit import inlined, kernel
-from farspan.rows import planes
-from farspan.rows.planes import Numbers
-from farspan.rows.records import (
+from farspan.rows.segments import planes
+from farspan.rows.segments.planes import Numbers
+from farspan.rows.segments.records import (
     COUNTS,
     ENTRIES,
     FLAGS,

@@ -4,12 +4,12 @@ import logging
 from contextlib import suppress
 
 from farspan.errors import Unavailable
-from farspan.rows import losses
 from farspan.rows.api import Receipt
 from farspan.rows.commands.batches import Resent
 from farspan.rows.commands.upkeep import Recopied
-from farspan.rows.pages import Bytes
-from farspan.rows.store import Store
+from farspan.rows.segments.pages import Bytes
+from farspan.rows.storage.store import Store
+from farspan.rows.table import losses
 
 logger = logging.getLogger(__name__)
 

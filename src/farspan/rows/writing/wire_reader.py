@@ -7,7 +7,8 @@ from numpy.typing import NDArray
 
 from farspan.errors import BadInput
 from farspan.kernels.jit import frozen, kernel
-from farspan.rows import planes, wire
+from farspan.rows import wire
+from farspan.rows.segments import planes
 from farspan.rows.wire import Numbers
 
 

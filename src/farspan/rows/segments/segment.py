@@ -10,12 +10,12 @@ from numpy.typing import NDArray
 
 from farspan.errors import Unavailable
 from farspan.kernels.jit import frozen
-from farspan.rows import packing, pages, records
 from farspan.rows.api import BUCKETS, RowShard
 from farspan.rows.batch import Batch
-from farspan.rows.fold import Rules, check_room, fold, keep_days_apart, slices
-from farspan.rows.pages import Bytes
-from farspan.rows.records import ENTRIES, FLAGS, HEAD, SLOT, Offsets, Words, longs
+from farspan.rows.segments import packing, pages, records
+from farspan.rows.segments.fold import Rules, check_room, fold, keep_days_apart, slices
+from farspan.rows.segments.pages import Bytes
+from farspan.rows.segments.records import ENTRIES, FLAGS, HEAD, SLOT, Offsets, Words, longs
 from farspan.rows.state import BUCKET_SLOTS, FOREVER_US, Retirement
 from farspan.rows.texts import Texts, offsets_of
 

@@ -5,7 +5,7 @@ from datetime import date, timedelta
 
 from farspan.errors import BadInput, NotReady, Unavailable
 from farspan.rows.expiry import day_of
-from farspan.rows.store import Store
+from farspan.rows.storage.store import Store
 from farspan.sitelog.clock import DATING_US
 from farspan.transport.api import Method
 

@@ -13,9 +13,9 @@ from farspan.dataflow.homes import home
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows.commands.upkeep import Recopied
-from farspan.rows.records import SLOTS
+from farspan.rows.segments.records import SLOTS
 from farspan.rows.state import File
-from farspan.rows.store import CALL_TIMEOUT_S, CHECK, Store, Whole
+from farspan.rows.storage.store import CALL_TIMEOUT_S, CHECK, Store, Whole
 from farspan.rows.timing import Timing
 from farspan.transport.api import Method
 

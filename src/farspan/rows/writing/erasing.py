@@ -9,18 +9,20 @@ from numpy.typing import NDArray
 
 from farspan.concurrency import together
 from farspan.errors import Refused, Unavailable
-from farspan.rows import archives, erasures, retention, segment
 from farspan.rows.api import Dataset, Readmission, Receipt
 from farspan.rows.batch import Batch
-from farspan.rows.batches import Batches
 from farspan.rows.commands.erasing import Erase, Keys, Readmit
-from farspan.rows.intake import ATTEMPTS, Intake, Kept, crowded
 from farspan.rows.legacy.upgrade import id_for_repeat
-from farspan.rows.records import SLOTS, longs
-from farspan.rows.segment import Runs
-from farspan.rows.shards import Shards, split, stored_bytes
+from farspan.rows.reading.shards import Shards, split, stored_bytes
+from farspan.rows.segments import segment
+from farspan.rows.segments.records import SLOTS, longs
+from farspan.rows.segments.segment import Runs
 from farspan.rows.state import BUCKET_SLOTS, FOREVER_US, Bar, OpenLoad, Segment
-from farspan.rows.store import Store
+from farspan.rows.storage.store import Store
+from farspan.rows.table import erasures, retention
+from farspan.rows.writing import archives
+from farspan.rows.writing.batches import Batches
+from farspan.rows.writing.intake import ATTEMPTS, Intake, Kept, crowded
 from farspan.specs import Cut
 
 SEARCH_S = 4.0  # that an erasure waits for each of its two searches, since it can do without them

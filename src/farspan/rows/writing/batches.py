@@ -2,12 +2,13 @@
 
 from datetime import date
 
-from farspan.rows import archives, forgotten
 from farspan.rows.api import Dataset, Receipt
 from farspan.rows.batch import Batch
 from farspan.rows.commands.batches import PutBatch
-from farspan.rows.intake import ATTEMPTS, Intake, Sifter, crowded
-from farspan.rows.store import Store
+from farspan.rows.storage.store import Store
+from farspan.rows.table import forgotten
+from farspan.rows.writing import archives
+from farspan.rows.writing.intake import ATTEMPTS, Intake, Sifter, crowded
 
 
 class Batches:

@@ -17,12 +17,12 @@ from numpy.typing import NDArray
 
 from farspan.errors import Unavailable
 from farspan.kernels.jit import kernel
-from farspan.rows import segment
 from farspan.rows.batch import WAITING
-from farspan.rows.fold import Floats
-from farspan.rows.packing import MAX_COUNT, read_entries
-from farspan.rows.planes import Numbers
-from farspan.rows.records import (
+from farspan.rows.segments import segment
+from farspan.rows.segments.fold import Floats
+from farspan.rows.segments.packing import MAX_COUNT, read_entries
+from farspan.rows.segments.planes import Numbers
+from farspan.rows.segments.records import (
     ADD,
     ENTRIES,
     ERASE,
@@ -36,9 +36,9 @@ from farspan.rows.records import (
     mix,
     write_entries,
 )
-from farspan.rows.segment import Run, Runs
+from farspan.rows.segments.segment import Run, Runs
 from farspan.rows.state import FOREVER_US, Segment
-from farspan.rows.store import Pages, Range, Store
+from farspan.rows.storage.store import Pages, Range, Store
 from farspan.rows.timing import Timing
 from farspan.sitelog.table import keep_first
 from farspan.specs import LONG_ROW, Cut

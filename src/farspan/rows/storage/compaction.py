@@ -14,14 +14,16 @@ from msgspec.structs import replace
 from farspan.concurrency import together
 from farspan.errors import NotFound, Refused, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import archives, losses, retention, segment
-from farspan.rows.ageing import Ageing
 from farspan.rows.commands.upkeep import Drop, Swap
-from farspan.rows.records import SLOTS
-from farspan.rows.shards import Shards, overlapping, split, stored_bytes
+from farspan.rows.reading.shards import Shards, overlapping, split, stored_bytes
+from farspan.rows.segments import segment
+from farspan.rows.segments.records import SLOTS
 from farspan.rows.state import FOREVER_US, File, Ledger, Retirement, Segment
-from farspan.rows.store import Store
+from farspan.rows.storage.ageing import Ageing
+from farspan.rows.storage.store import Store
+from farspan.rows.table import losses, retention
 from farspan.rows.timing import Timing
+from farspan.rows.writing import archives
 from farspan.transport.api import Method
 
 SMALL_SEGMENTS = 32  # this many are joined into one

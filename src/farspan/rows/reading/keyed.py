@@ -7,17 +7,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from farspan.errors import Refused
-from farspan.rows import erasures, segment, waiting
 from farspan.rows.api import RowShard
 from farspan.rows.batch import COLUMN_LIMIT
 from farspan.rows.catalogue import Catalogues
 from farspan.rows.expiry import day_of
 from farspan.rows.legacy.upgrade import bars_of
-from farspan.rows.records import FLAGS, HEAD, KEY_BYTES, longs
-from farspan.rows.segment import Runs, Slice
-from farspan.rows.shards import Shards
+from farspan.rows.reading import waiting
+from farspan.rows.reading.shards import Shards
+from farspan.rows.segments import segment
+from farspan.rows.segments.records import FLAGS, HEAD, KEY_BYTES, longs
+from farspan.rows.segments.segment import Runs, Slice
 from farspan.rows.state import Bar, Ledger
-from farspan.rows.store import Store
+from farspan.rows.storage.store import Store
+from farspan.rows.table import erasures
 from farspan.rows.texts import Texts, offsets_of
 from farspan.specs import Cut
 

@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 
 from farspan.disk import reading_from
 from farspan.kernels.jit import frozen, kernel
-from farspan.rows.records import Offsets, Words, mix
+from farspan.rows.segments.records import Offsets, Words, mix
 
 Bytes = NDArray[np.uint8]
 Span = tuple[int, int]  # in words

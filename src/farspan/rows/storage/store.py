@@ -19,13 +19,13 @@ from farspan.errors import Refused, Unavailable
 from farspan.failpoints import failpoint
 from farspan.kernels.jit import frozen
 from farspan.placement import MIN_COPIES
-from farspan.rows import pages, records
 from farspan.rows.commands import Command, apply
-from farspan.rows.pages import Bytes, Span
-from farspan.rows.records import Words
-from farspan.rows.reserve import Reserves
-from farspan.rows.segment import digest_of
+from farspan.rows.segments import pages, records
+from farspan.rows.segments.pages import Bytes, Span
+from farspan.rows.segments.records import Words
+from farspan.rows.segments.segment import digest_of
 from farspan.rows.state import File, Segment, State
+from farspan.rows.storage.reserve import Reserves
 from farspan.sitelog.host import Host
 from farspan.transport.api import Answer, Method, Request
 

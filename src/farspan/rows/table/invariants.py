@@ -8,9 +8,9 @@ from collections import Counter
 from itertools import pairwise
 
 from farspan.rows.api import BUCKETS
-from farspan.rows.erasures import MARK_BYTES
-from farspan.rows.records import SLOTS
+from farspan.rows.segments.records import SLOTS
 from farspan.rows.state import FOREVER_US, Ledger, OpenLoad, State
+from farspan.rows.table.erasures import MARK_BYTES
 
 
 def check(state: State) -> None:

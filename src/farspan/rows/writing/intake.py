@@ -10,15 +10,16 @@ from numpy.typing import NDArray
 
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import erasures, pages, segment
 from farspan.rows.api import BUCKETS, Dataset, Receipt
 from farspan.rows.batch import MAX_BATCH_BYTES, WAITING, Batch
 from farspan.rows.commands import Command
 from farspan.rows.commands.batches import Saved, When
-from farspan.rows.resending import take_again
+from farspan.rows.segments import pages, segment
 from farspan.rows.state import FOREVER_US, Bar
-from farspan.rows.store import Store
-from farspan.rows.today import Today
+from farspan.rows.storage.store import Store
+from farspan.rows.table import erasures
+from farspan.rows.writing.resending import take_again
+from farspan.rows.writing.today import Today
 from farspan.sitelog.clock import DATING_US
 from farspan.specs import MAX_COLUMNS
 

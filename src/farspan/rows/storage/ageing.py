@@ -9,13 +9,13 @@ from functools import partial
 from typing import NamedTuple
 
 from farspan.concurrency import Backoff
-from farspan.rows import dating, retention
 from farspan.rows.commands.upkeep import Forget
 from farspan.rows.expiry import last_expired, passed_by_loads_us
-from farspan.rows.records import SLOTS
-from farspan.rows.shards import stored_bytes
+from farspan.rows.reading.shards import stored_bytes
+from farspan.rows.segments.records import SLOTS
 from farspan.rows.state import Ledger
-from farspan.rows.store import Store
+from farspan.rows.storage.store import Store
+from farspan.rows.table import dating, retention
 from farspan.rows.timing import Timing
 from farspan.sitelog.clock import OtherSites
 

@@ -14,9 +14,9 @@ from numpy.typing import NDArray
 
 from farspan.errors import TooLarge, Unavailable
 from farspan.kernels.jit import element, kernel
-from farspan.rows.packing import read_entries
-from farspan.rows.planes import Numbers
-from farspan.rows.records import (
+from farspan.rows.segments.packing import read_entries
+from farspan.rows.segments.planes import Numbers
+from farspan.rows.segments.records import (
     ADD,
     ENTRIES,
     ERASE,

@@ -18,7 +18,7 @@ from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows.commands.upkeep import EndEpoch, Mark, Swept
 from farspan.rows.state import Purge, epoch_of
-from farspan.rows.store import COPY_PATTERN, Store, Whole
+from farspan.rows.storage.store import COPY_PATTERN, Store, Whole
 from farspan.rows.timing import Timing
 
 SCRUB_BYTES_PER_S = 20e6  # at most

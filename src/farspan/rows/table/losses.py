@@ -4,9 +4,9 @@ from collections.abc import Collection
 from datetime import date
 from typing import NamedTuple
 
-from farspan.rows import retention
 from farspan.rows.api import Receipt
 from farspan.rows.state import KEPT_RECEIPTS, Ledger, State
+from farspan.rows.table import retention
 
 
 class Group(NamedTuple):

@@ -7,11 +7,12 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from farspan.rows import forgotten, losses, pages
 from farspan.rows.commands.upkeep import Archive, Retrace
-from farspan.rows.pages import Bytes
-from farspan.rows.segment import digest_of
-from farspan.rows.store import Range, Store
+from farspan.rows.segments import pages
+from farspan.rows.segments.pages import Bytes
+from farspan.rows.segments.segment import digest_of
+from farspan.rows.storage.store import Range, Store
+from farspan.rows.table import forgotten, losses
 
 FILE_TRACES = 2**20
 

@@ -8,14 +8,15 @@ from msgspec.structs import replace
 
 from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows import losses, segment
 from farspan.rows.api import Load, LoadRequest
 from farspan.rows.batch import Batch
 from farspan.rows.commands.loads import BeginLoad, CommitLoad, DropIdleLoads, StageBatch, find
-from farspan.rows.intake import ATTEMPTS, Buckets, Intake, Sifter, crowded
+from farspan.rows.segments import segment
 from farspan.rows.state import OpenLoad
-from farspan.rows.store import Store
+from farspan.rows.storage.store import Store
+from farspan.rows.table import losses
 from farspan.rows.timing import Timing
+from farspan.rows.writing.intake import ATTEMPTS, Buckets, Intake, Sifter, crowded
 
 LISTED_LOADS = 10_000
 

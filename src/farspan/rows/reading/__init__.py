@@ -1,0 +1,1 @@
+"""How a cut's rows get out."""

@@ -1,0 +1,1 @@
+"""Files on the nodes' disks: their copies, repair, compaction and removal."""

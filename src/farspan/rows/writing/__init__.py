@@ -1,0 +1,1 @@
+"""How batches, loads, erasures and readmissions get in."""
