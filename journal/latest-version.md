@@ -32,3 +32,17 @@ Asking the model's home would order all choices, but an admin at a site that is 
 neither past a limit nor built on a rejected one, or else the chosen one. That does not depend on the order of arrival, and uses no clock.
 
 A site that returns with a commit still to hear may show that version for a moment before it hears of the rollback.
+
+## A rollback at one site
+
+`rollback --here` was only in that site's log, so a restore took it back, and its readers got the bad version again. It is now a choice like any other, which only its own site follows.
+The other sites keep it, and hand it back whenever they trade choices. It names the choice for all sites that it overruled, and counts only while that one stands. So it needs no rule of its own for what ends it.
+
+It could have travelled with the marks of the site's log. But those go out at most once a second, and know nothing of models, so a wiped site could not have placed it.
+
+## Versions above the latest
+
+After a loss, a site copies the versions that only one other site keeps. It left out those above the latest, since one would have become the latest if the rollback had not arrived yet.
+Catching up now takes three steps: the models, then the choices, then the versions. So every copy is judged by the right choice, and none is left out.
+
+**Tests.** `tests/jobs/test_lost_choices.py`.

@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import logging
 
+from msgspec.structs import replace
+
 from farspan.concurrency import together
 from farspan.errors import Conflict, FarspanError, Forbidden
 from farspan.exposure.books import Witnessed
@@ -19,6 +21,7 @@ from farspan.specs import Name
 from farspan.transport.api import Method
 
 JOBS_A_COMMAND = 100
+NOT_YET = -1  # in place of `askings`, so that the site still counts as unasked
 
 INVENTORY: Method[None, Inventory] = Method("jobs.inventory", None, Inventory)
 PIECE: Method[tuple[str, int], bytes] = Method("jobs.dataset_piece", tuple[Name, int], bytes)
@@ -82,6 +85,10 @@ class CatchingUp:
         failpoint("jobs.before_catch_up")
         for first in range(0, len(finished), JOBS_A_COMMAND):
             await site.propose(Recollect(finished[first : first + JOBS_A_COMMAND], True))
+        # The choices come before any version, which might otherwise become the latest.
+        models = replace(inventory, latest={}, kept={})
+        await site.propose(CatchUp(peer, models, NOT_YET, site.name, True))
+        await site.trade_choices(peer)
         await site.propose(CatchUp(peer, inventory, askings, site.name, True))
         failpoint("jobs.after_catch_up")
 
@@ -146,14 +153,14 @@ class CatchingUp:
     def _kept_once(self) -> list[tuple[str, VersionName]]:
         """Readers still get older versions, so two sites must have them. The latest go first."""
         state = self._site.state
-        models = () if state.unasked or state.wanted else state.offered
+        unsure = any(state.held_choices.get(peer) for peer in self._site.peers)
+        models = () if state.unasked or state.wanted or unsure else state.offered
         return [(model, version) for model in models for version in state.kept_once(model)]
 
     async def _fetch_spare(self, model: str, version: VersionName) -> None:
         site = self._site
         newer = sum(each.version > version.number for each in site.versions.kept(model))
-        older = version.number < (site.versions.latest(model) or 0)
-        if older and newer < site.host.config.keep_versions:
+        if newer < site.host.config.keep_versions:
             with contextlib.suppress(repair.Nowhere):  # it was retired meanwhile
                 if not site.versions.published(model, version.number):
                     await repair.copy_version(site, model, version.number, version.job)

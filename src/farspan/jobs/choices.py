@@ -11,7 +11,7 @@ from farspan.jobs.commands import HoldChoices
 from farspan.jobs.site import CALL_TIMEOUT_S, LONGEST_PAUSE_S, RETRY_S, SiteServices
 from farspan.specs import Name
 from farspan.transport.api import Method
-from farspan.versions.api import Choice
+from farspan.versions.api import Choice, LocalChoice
 
 
 class Standing(Struct, frozen=True):
@@ -19,6 +19,8 @@ class Standing(Struct, frozen=True):
 
     choices: dict[Name, Choice]
     awaited: list[Name]
+    own: dict[Name, LocalChoice] = {}  # for its readers only
+    kept: dict[Name, LocalChoice] = {}  # those of the site that it tells
 
 
 TRADE: Method[Standing, Standing] = Method("jobs.choices", Standing, Standing)
@@ -59,7 +61,7 @@ class Choices:
             """A site that has just got a model has yet to take the choices of it."""
             ids = {name: model.id for name, model in site.state.models.items()}
             due = bool(site.state.held_choices.get(peer)) and not self._doubts(peer)
-            return self._standing(), ids, list(site.state.apart), site.versions.model_ids(), due
+            return self._standing(peer), ids, list(site.state.apart), site.versions.model_ids(), due
 
         while True:
             await site.host.log.until(lambda: site.agrees(peer) and to_trade() != traded)  # noqa: B023
@@ -73,7 +75,7 @@ class Choices:
                 traded, backoff = trading, Backoff(RETRY_S, LONGEST_PAUSE_S)
 
     async def _trade(self, peer: str, backoff: Backoff | None = None) -> None:
-        call, own = self._site.border.call, self._standing()
+        call, own = self._site.border.call, self._standing(peer)
         await self._hear(
             peer, await call(peer, TRADE, own, timeout_s=CALL_TIMEOUT_S, backoff=backoff)
         )
@@ -84,9 +86,13 @@ class Choices:
             held = {m: choice for m, choice in current.items() if outweighs(site, m, choice)}
         if taken := {model: choice for model, choice in current.items() if model not in held}:
             await site.versions.hear_choices(peer, taken, theirs.awaited)
+        own, kept = self._shared_local(theirs.own), self._shared_local(theirs.kept)
+        known = self._standing(peer)
+        if own.items() - known.kept.items() or kept.items() - known.own.items():
+            await site.versions.hear_local_choices(peer, own, kept)
         if held != site.state.held_choices.get(peer, {}):
             await site.propose(HoldChoices(peer, held))
-        return self._standing()
+        return self._standing(peer)
 
     def _doubts(self, peer: str) -> bool:
         """Whether it may have been retired, and this site has forgotten that or not yet heard."""
@@ -95,9 +101,14 @@ class Choices:
         unsure = restored and peer not in site.vouched()
         return bool(unsure or site.state.membership.would_retire(peer))
 
-    def _standing(self) -> Standing:
+    def _standing(self, peer: str) -> Standing:
         versions = self._site.versions
-        return Standing(self._shared(versions.choices()), sorted(versions.awaited()))
+        own, kept = (self._shared_local(versions.local_choices(of)) for of in (None, peer))
+        return Standing(self._shared(versions.choices()), sorted(versions.awaited()), own, kept)
+
+    def _shared_local(self, choices: dict[str, LocalChoice]) -> dict[str, LocalChoice]:
+        shared = self._shared({model: local.choice for model, local in choices.items()})
+        return {model: choices[model] for model in shared}
 
     def _shared(self, choices: dict[str, Choice]) -> dict[str, Choice]:
         """Those that are of the federation's models, and not of others of the same names."""

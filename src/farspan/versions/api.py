@@ -175,3 +175,10 @@ class Choice(Struct, frozen=True, kw_only=True):
     def weight(self) -> tuple[int, int, int, str]:
         """Of two choices, the better informed wins, and failing that, the more cautious."""
         return self.through, self.serial, -self.to, self.by
+
+
+class LocalChoice(Struct, frozen=True):
+    """An admin's word for one site's readers. The other sites only keep it, for that site."""
+
+    choice: Choice  # its serial is a time, so that one from after a restore is the higher
+    overrules: tuple[int, int, int, str] | None  # the weight of every site's choice at that time

@@ -8,7 +8,7 @@ from msgspec import Struct, field
 
 from farspan.errors import NotFound
 from farspan.versions import gate, lineage
-from farspan.versions.api import Choice, Manifest
+from farspan.versions.api import Choice, LocalChoice, Manifest
 from farspan.versions.block import Layout
 from farspan.versions.store import file_name
 
@@ -56,6 +56,15 @@ class History(Struct):
     model_id: str | None = ""  # whose versions these are; None once that model is gone
     never_latest: dict[int, list[str]] = field(default_factory=dict)  # why not, when published
     declined: int = -1  # this site alone has gone back from the versions up to here
+    local: LocalChoice | None = None  # its last, which counts until a weightier choice is heard
+    locals_of: dict[str, LocalChoice] = field(default_factory=dict)  # the other sites' last
+
+    @property
+    def followed(self) -> Choice | None:
+        """The choice that this site's readers go by."""
+        if self.local and self.local.overrules == (self.choice and self.choice.weight):
+            return self.local.choice
+        return self.choice
 
     @property
     def through(self) -> int:
@@ -127,7 +136,8 @@ class History(Struct):
             return
         held.published, self.highest = True, max(self.highest, number)
         self._mark([number])
-        if (due := self._due()) == number and not (held.copied and number <= self.declined):
+        declined = held.copied and number <= self.declined and self.followed is self.choice
+        if (due := self._due()) == number and not declined:
             self.awaited = False
             self.serve(number)
         elif not held.copied:
@@ -146,6 +156,18 @@ class History(Struct):
             return
         self.choice, self.aware, self.declined = choice, [], -1
         self._mark(list(self.versions))
+        self._follow()
+
+    def choose_here(self, local: LocalChoice) -> None:
+        """Take this site's own word, also back from another site, unless a later one is known."""
+        if not self.local or local.choice.serial > self.local.choice.serial:
+            self.local = local
+            if self.followed is local.choice:
+                self._follow()
+
+    def _follow(self) -> None:
+        if (choice := self.followed) and choice is not self.choice:
+            self.declined = choice.through
         held = self.versions.get(self._due() or 0)
         self.awaited = not (held and held.published)
         if held and held.published:
@@ -153,10 +175,11 @@ class History(Struct):
 
     def _due(self) -> int | None:
         """The version that should be the latest."""
-        verdicts = self.verdicts()
-        later = [n for n, held in self.versions.items() if held.published and n > self.through]
+        verdicts, choice = self.verdicts(), self.followed
+        through = choice.through if choice else -1
+        later = [n for n, held in self.versions.items() if held.published and n > through]
         fit = (number for number in later if not verdicts[number])
-        return max(fit, default=self.choice.to if self.choice else None)
+        return max(fit, default=choice.to if choice else None)
 
     def _mark(self, numbers: list[int]) -> None:
         if (choice := self.choice) is None:

@@ -235,7 +235,8 @@ class Reads:
         model, rollback = path_name(request, "model"), await read_json(request, Rollback)
         who = caller(request)
         by = f"{who.name}@{who.site}" if rollback.everywhere else None
-        await self._table.propose(RollBack(model, rollback.to, rollback.current, by, True))
+        time_us = 0 if by else self._host.now_us()
+        await self._table.propose(RollBack(model, rollback.to, rollback.current, by, True, time_us))
         if by:
             heard = self._host.log.until(
                 lambda: not self._table.state.models[model].unaware(self.peers())

@@ -16,7 +16,7 @@ from farspan.parameters import Parameters
 from farspan.sitelog.host import Host
 from farspan.specs import Solution
 from farspan.versions import gate, lineage
-from farspan.versions.api import Choice, Manifest, StagedBlock
+from farspan.versions.api import Choice, LocalChoice, Manifest, StagedBlock
 from farspan.versions.block import (
     Payload,
     digest_of,
@@ -35,6 +35,7 @@ from farspan.versions.state import (
     DropBefore,
     DropModel,
     HearChoices,
+    HearLocalChoices,
     Hold,
     Publish,
     Retire,
@@ -164,6 +165,18 @@ class VersionService:
     def choices(self) -> dict[str, Choice]:
         """By model: the last rollback or promotion that this site knows of."""
         return {model: h.choice for model, h in self._table.state.models.items() if h.choice}
+
+    def local_choices(self, peer: str | None = None) -> dict[str, LocalChoice]:
+        """By model: this site's last choice for its own readers, or another site's."""
+        histories = self._table.state.models.items()
+        found = {model: h.locals_of.get(peer) if peer else h.local for model, h in histories}
+        return {model: local for model, local in found.items() if local}
+
+    async def hear_local_choices(
+        self, peer: str, theirs: dict[str, LocalChoice], ours: dict[str, LocalChoice]
+    ) -> None:
+        """Keep another site's, and follow any of this site's that it has lost."""
+        await self._table.propose(HearLocalChoices(peer, theirs, ours))
 
     def awaited(self) -> dict[str, Choice]:
         """Those of `choices` whose version this site has yet to publish."""

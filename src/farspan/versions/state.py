@@ -4,7 +4,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from farspan.errors import Conflict, NotFound, NotReady, Unavailable
-from farspan.versions.api import Choice, Manifest
+from farspan.versions.api import Choice, LocalChoice, Manifest
 from farspan.versions.history import Held, History
 
 
@@ -47,7 +47,7 @@ class Versions(Struct):
 
     def awaited(self) -> dict[str, Choice]:
         """By model: the choices of versions that this site has yet to publish."""
-        return {model: h.choice for model, h in self.models.items() if h.choice and h.awaited}
+        return {model: h.followed for model, h in self.models.items() if h.followed and h.awaited}
 
     def surplus(self, keep: int) -> list[Held]:
         """The published versions that are neither latest nor among a model's newest `keep`."""
@@ -106,6 +106,7 @@ class RollBack(_OnVersion):
     current: int
     by: str | None = None  # whose choice it is for every site; None: for this site only
     restates: bool = False  # the choice is new in any case, and repeats all earlier ones
+    time_us: int = 0  # of one for this site only, which the other sites are to keep
 
 
 class HearChoices(Struct, tag=True):
@@ -114,6 +115,14 @@ class HearChoices(Struct, tag=True):
     peer: str
     choices: dict[str, Choice]
     awaited: list[str] = []  # the models whose chosen version it has yet to copy
+
+
+class HearLocalChoices(Struct, tag=True):
+    """Keep another site's local choices, and take back those that it has kept for this one."""
+
+    peer: str
+    theirs: dict[str, LocalChoice]
+    ours: dict[str, LocalChoice]
 
 
 class Abandon(Struct, tag=True):
@@ -148,6 +157,7 @@ Command = (
     | Publish
     | RollBack
     | HearChoices
+    | HearLocalChoices
     | Abandon
     | Place
     | Renew
@@ -184,6 +194,8 @@ def apply(state: Versions, command: Command, _entry: object = None) -> None:
             history.latest = history.latest if history.latest in history.versions else None
             if history.choice and history.choice.to < number:
                 history.choice, history.awaited = None, False
+            if history.local and history.local.choice.to < number:
+                history.local, history.awaited = None, False
         case Publish(model, number):
             state.held(model, number)
             state.models[model].publish(number)
@@ -197,8 +209,10 @@ def apply(state: Versions, command: Command, _entry: object = None) -> None:
                 if history.choice == choice:
                     others = {*history.aware} - {peer}
                     history.aware = sorted(others if model in awaited else {*others, peer})
+        case HearLocalChoices():
+            _hear_local_choices(state, command)
         case Abandon(model, choice):
-            if (history := state.models.get(model)) and history.choice == choice:
+            if (history := state.models.get(model)) and history.followed == choice:
                 history.awaited = False
         case Place(model, number, changes):
             if held := state.find(model, number):
@@ -209,6 +223,16 @@ def apply(state: Versions, command: Command, _entry: object = None) -> None:
             held = state.find(model, number)
             if held and held.renewals == renewals and number != state.models[model].latest:
                 del state.models[model].versions[number]
+
+
+def _hear_local_choices(state: Versions, command: HearLocalChoices) -> None:
+    for model, local in command.theirs.items():
+        if history := state.history_of(model, local.choice.model_id):
+            old = history.locals_of.get(command.peer, local)
+            history.locals_of[command.peer] = max(old, local, key=lambda each: each.choice.serial)
+    for model, local in command.ours.items():
+        if history := state.history_of(model, local.choice.model_id):
+            history.choose_here(local)
 
 
 def _roll_back(state: Versions, command: RollBack) -> None:
@@ -224,6 +248,13 @@ def _roll_back(state: Versions, command: RollBack) -> None:
             )
         if command.restates:
             history.declined = history.highest
+        if command.time_us:
+            serial = max(command.time_us, history.local.choice.serial + 1 if history.local else 0)
+            model_id = history.model_id or ""
+            own = Choice(
+                to=number, job=job, through=through, serial=serial, by="", model_id=model_id
+            )
+            history.choose_here(LocalChoice(own, old.weight if old else None))
     elif command.restates or not old or (old.to, old.through) != (number, through):
         serial = old.serial + 1 if old else 0
         choice = Choice(to=number, job=job, through=through, serial=serial, by=command.by)

@@ -9,7 +9,7 @@ from farspan.versions.history import History
 def warnings(model: str, history: History, peers: list[str]) -> Iterator[tuple[str, str]]:
     """Each cause, with its advice."""
     latest, newest = history.latest, history.highest
-    if choice := history.choice:
+    if (choice := history.choice) and history.followed is choice:
         chosen = f"{choice.by} made version {choice.to} of model {model} the latest"
         if history.awaited:
             yield f"{chosen}, and this site has yet to copy it", "Check the links to other sites."
