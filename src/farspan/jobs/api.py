@@ -118,6 +118,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     plan: Plan | None
     progress: Progress | None
     waiting_for: dict[str, float]  # by site, in seconds
+    holdups: list["Finding"] = []  # what those sites say holds them up
     sent_bytes: int  # by this site; in the end, its part of `wan_bytes`
     seconds: float | None  # these three are set once every site has acted on the ending
     wan_bytes: int | None
@@ -131,6 +132,9 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     def final(self) -> bool:
         """Whether waiting is over: the version is readable everywhere, or never will be."""
         return self.ended and (self.state != "committed" or self.seconds is not None)
+
+
+GOES_ON = "The job goes on by itself once that is mended, and is refused at its deadline."
 
 
 class Finding(Struct, frozen=True):

@@ -7,6 +7,7 @@ import logging
 from farspan.concurrency import Backoff, race
 from farspan.errors import FarspanError, NotReady, Refused, Unavailable
 from farspan.failpoints import failpoint
+from farspan.jobs.api import Finding
 from farspan.jobs.calendar import Calendar
 from farspan.jobs.carried_time import TOLERANCE_US
 from farspan.jobs.commands import Command, Date, Decide
@@ -61,6 +62,11 @@ class Decider:
         stage = Stage.ENDED if job.outcome else stage
         return behind(job, self._reports, stage)
 
+    def holdups(self) -> tuple[Finding, ...]:
+        """What the sites say keeps them from going on."""
+        reports = sorted(self._reports.items()) if self._job.outcome is None else []
+        return tuple(report.holdup for _, report in reports if report.holdup)
+
     async def run(self) -> None:
         """Return once every site has the job's account."""
         site, job = self._site, self._job
@@ -105,8 +111,14 @@ class Decider:
         overdue = self._past_deadline or age_us >= job.definition.allowed_us
         awaited = self._awaited() if overdue else None
         may_start = site.state.may_start(site.name)
+        holdups = () if site.unreachable() else self.holdups()
         return next_command(
-            job, self._reports, age_us + unseen_us, may_start=may_start, awaited=awaited
+            job,
+            self._reports,
+            age_us + unseen_us,
+            may_start=may_start,
+            awaited=awaited,
+            holdups=holdups,
         )
 
     def _awaited(self) -> list[str]:
@@ -122,8 +134,15 @@ class Decider:
     async def _tell_each_change(self, peer: str, accepted: Instant) -> None:
         await self._site.until(lambda: self._site.agrees(peer))  # or it may know another home
         reminder_s = FIRST_REMINDER_S
-        while (told := await self._tell(peer, accepted)) and told.account is None:
-            if not await self._site.until(lambda: self._job.directive(peer) != told, reminder_s):
+
+        def news() -> object:
+            return self._job.directive(peer), self.holdups()
+
+        while True:
+            holdups, directive = self.holdups(), await self._tell(peer, accepted)
+            if directive is None or directive.account:
+                return
+            if not await self._site.until(lambda: news() != (directive, holdups), reminder_s):  # noqa: B023
                 reminder_s = min(2 * reminder_s, LONGEST_REMINDER_S)
 
     async def _tell(self, peer: str, accepted: Instant) -> Directive | None:
@@ -135,7 +154,7 @@ class Decider:
         submitted, doubts, internal_errors = None, 0, 0
         while True:
             directive, asked_us = self._job.directive(peer), site.host.steady().us
-            timing = Timing(max(0, asked_us - accepted.us), submitted)
+            timing = Timing(max(0, asked_us - accepted.us), submitted, self.holdups())
             try:
                 answer = await site.call(peer, DIRECT, (directive, timing), self._name, backoff)
             except (Unavailable, NotReady):

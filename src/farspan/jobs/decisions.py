@@ -1,7 +1,7 @@
 """What a job's home decides next, given its log and the sites' reports. No I/O and no clock."""
 
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
@@ -10,7 +10,7 @@ from farspan.errors import Refused
 from farspan.exposure.ledger import weakest
 from farspan.exposure.pacing import least
 from farspan.jobs import byte_cap
-from farspan.jobs.api import Account
+from farspan.jobs.api import GOES_ON, Account, Finding
 from farspan.jobs.commands import Command, Decide, FixPlan, Grant, Reclaim, RecordAccount, Reinstate
 from farspan.jobs.planning import make_plan
 from farspan.jobs.protocol import Capacity, Outcome, Report, Stage
@@ -47,13 +47,22 @@ def behind(job: Job, reports: dict[str, Report], stage: Stage) -> list[str]:
     return [s for s in sorted(job.allowances) if s not in reports or reports[s].stage < stage]
 
 
-def deadline_outcome(job: Job, awaited: Collection[str]) -> Outcome:
-    """The refusal of a job whose time is up."""
+def deadline_outcome(
+    job: Job, awaited: Collection[str], holdups: Sequence[Finding] = ()
+) -> Outcome:
+    """The refusal of a job whose time is up. Other sites are late only because of the holdups."""
+    awaited = [each.subject for each in holdups] or awaited
     doing = f"waiting for site {', '.join(awaited)}" if awaited else "unfinished"
+    advice = "See `farspan status`, then submit again"
+    if holdups:
+        doing += f" ({'; '.join(each.cause for each in holdups)})"
+        advice = (
+            advice if holdups[0].advice == GOES_ON else f"{holdups[0].advice} Then submit again"
+        )
     return Outcome(
         "refused",
         f"the deadline of {job.definition.request.deadline_s:g} s passed with the job {doing}. "
-        "No job is computed without a site's rows; see `farspan status`, then submit again",
+        f"No job is computed without a site's rows. {advice}",
     )
 
 
@@ -64,6 +73,7 @@ def next_command(
     *,
     may_start: bool,
     awaited: Collection[str] | None,
+    holdups: Sequence[Finding] = (),
 ) -> Command | None:
     """The next command for the home's log, or None if it can only wait.
 
@@ -85,7 +95,7 @@ def next_command(
     if not behind(job, reports, Stage.HELD):
         return Decide(name, _verdict(reports))
     if awaited is not None:
-        return Decide(name, deadline_outcome(job, awaited))
+        return Decide(name, deadline_outcome(job, awaited, holdups))
     try:
         if grant := _grant(job, reports):
             return grant

@@ -18,7 +18,7 @@ from farspan.jobs.runner import JobRunner
 from farspan.jobs.site import SiteServices
 from farspan.jobs.state import Job
 from farspan.jobs.status import status_of
-from farspan.jobs.why import GOES_ON, LONG_TRIP_S, STALLED_S, explain
+from farspan.jobs.why import LONG_TRIP_S, STALLED_S, explain
 from farspan.runtime.order import Progress
 
 INSPECT_TIMEOUT_S = 2.5
@@ -127,12 +127,7 @@ class Inspector:
             if age_s > SLOW_TASK_S and node in live and len(tasks) < len(live) and not stalled:
                 cause = f"node {node} of site {site} has spent {age_s:.0f} s on one task"
                 yield Finding("node", f"{site}/{node}", cause, "Check its load, memory and disk.")
-        if trouble := participant.trouble or (
-            participant.progress and participant.progress.trouble
-        ):
-            yield Finding("error", site, f"site {site} tries again after: {trouble}", GOES_ON)
-        if participant.obstacle:
-            yield participant.obstacle
+        yield from filter(None, [participant.error(), participant.obstacle])
         if job.outcome is None and participant.needs_bytes > job.allowances[site]:
             cause = f"site {site} has used its share of the byte cap, and asks the home for more"
             yield Finding("bytes", site, cause, "The job is refused if the cap has no more room.")

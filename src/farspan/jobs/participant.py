@@ -18,13 +18,14 @@ from farspan.errors import FarspanError, NotFound, NotReady, Refused, Unavailabl
 from farspan.exposure.service import Offer
 from farspan.failpoints import failpoint
 from farspan.jobs import agreement, allowance, byte_cap, repair
-from farspan.jobs.api import Finding, Plan
+from farspan.jobs.api import GOES_ON, Finding, Plan
 from farspan.jobs.commands import Follow, Promise, Withdraw
 from farspan.jobs.cutting import make_cut
 from farspan.jobs.decisions import deadline_outcome
 from farspan.jobs.history_sync import HistorySync
+from farspan.jobs.holdups import Holdup
 from farspan.jobs.planning import worth_measuring
-from farspan.jobs.protocol import RECALL, REPORT, Capacity, Outcome, Report, Stage
+from farspan.jobs.protocol import RECALL, REPORT, Capacity, Outcome, Report, Stage, Timing
 from farspan.jobs.site import RETRY_S, SiteServices
 from farspan.jobs.state import Job
 from farspan.runtime.order import Order, Progress
@@ -34,6 +35,7 @@ from farspan.versions.api import Loss, Manifest
 MAX_INTERNAL_ERRORS = 3  # unexpected errors on one leader before the job fails
 DEADLINE_GRACE_S = 2.0  # lets the home's own refusal, which knows more, arrive first
 MEASURE_TIMEOUT_S = 3.0
+MAX_TROUBLE_LENGTH = 500
 LATE_S = 2.0  # a commit that comes so long after the hold may have been held up
 RECALL_S = 30.0  # for the home's word on a job from a backup, whose deadline may be long past
 
@@ -65,6 +67,8 @@ class Participant:
         self.obstacle: Finding | None = None  # what it needs from people before it can cut
         self._since_s = time.monotonic()
         self.trouble: str | None = None  # the error that it is trying again after
+        self.holdup = Holdup(self._look_for_holdup)
+        self._timing = Timing(0, None)  # the home's latest
         self.decision_shared = not self._at_home or not site.peers
         """Whether a second site is known to have the decision."""
 
@@ -90,6 +94,7 @@ class Participant:
             repeated=self._offer.repeated,
             digest=self._digest,
             outcome=self._job.outcome or self._wanted_outcome,
+            holdup=self.holdup.lasting(),
             needs_bytes=self.needs_bytes,
             sent_bytes=self._site.border.sent_bytes(self._name),
             recalls=recalls,
@@ -99,6 +104,26 @@ class Participant:
     def waiting_for(self) -> dict[str, float]:
         """The sites whose messages are overdue, in seconds."""
         return self.exchange.waiting_for() if self.exchange else {}
+
+    def error(self) -> Finding | None:
+        """What it is trying again after."""
+        site = self._site.name
+        if trouble := self.trouble or (self.progress and self.progress.trouble):
+            cause = f"site {site} tries again after: {trouble[:MAX_TROUBLE_LENGTH]}"
+            return Finding("error", site, cause, GOES_ON)
+        return None
+
+    def _look_for_holdup(self) -> Finding | None:
+        return self.obstacle or self.error()
+
+    def hear(self, timing: Timing) -> None:
+        self._timing = max(self._timing, timing, key=lambda each: each.age_us)
+
+    def holdups(self) -> list[Finding]:
+        """Away from the home: the other sites' as the home last told them, and this site's."""
+        own = self.holdup.lasting()
+        others = [each for each in self._timing.holdups if each.subject != self._site.name]
+        return sorted([*others, own] if own else others, key=lambda each: each.subject)
 
     def idle_s(self) -> float:
         """The time since it reached its present stage."""
@@ -112,7 +137,7 @@ class Participant:
         site = self._site
         if not (self._job.outcome or self._job.presumed):
             ended = site.until(lambda: self._job.outcome or self._job.presumed)
-            await race(self._keep_working(), ended)
+            await race(self._keep_working(), self.holdup.watch(site.changed.fire), ended)
         if self._job.outcome is None:
             await self._ask_how_it_ended()
         committed = self._job.committed
@@ -162,9 +187,10 @@ class Participant:
             return site.state.history.heard_from(home).setbacks  # one may have lost it the job
 
         def to_report() -> object:
-            return self.stage, self._wanted_outcome, self.needs_bytes, self._returned, setbacks()
+            state = self.stage, self._wanted_outcome, self.holdup.lasting()
+            return *state, self.needs_bytes, self._returned, setbacks()
 
-        told: object = (Stage.JOINED, None, 0, (0, 0), setbacks())
+        told: object = (Stage.JOINED, None, None, 0, (0, 0), setbacks())
         backoff = Backoff(RETRY_S)
         while True:
             await site.until(lambda: not self._at_home and to_report() != told)  # noqa: B023
@@ -240,7 +266,8 @@ class Participant:
             await asyncio.sleep(min(left_s + DEADLINE_GRACE_S, 5.0))
         await site.await_check()
         awaited = sorted(site.unreachable() or self.waiting_for())
-        await site.propose(Withdraw(self._name, deadline_outcome(self._job, awaited)))
+        holdups = [] if site.unreachable() else self.holdups()
+        await site.propose(Withdraw(self._name, deadline_outcome(self._job, awaited, holdups)))
         await site.until(lambda: self._job.outcome)
 
     async def _work(self) -> None:

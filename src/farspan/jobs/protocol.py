@@ -90,10 +90,11 @@ class Directive(Struct, frozen=True, kw_only=True):
 
 
 class Timing(Struct, frozen=True, array_like=True):
-    """Lets a site place the submission on its own steady clock."""
+    """Goes with a directive, and lets a site place the submission on its own steady clock."""
 
     age_us: Count  # of the job, at least, when the directive was sent
     submitted: Instant | None  # on the site's clock, at the latest, worked out from an `Answer`
+    holdups: tuple[Finding, ...] = ()  # every site's at that age, which no log keeps
 
 
 class Link(Struct, frozen=True, array_like=True):
@@ -141,6 +142,7 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
     repeated: Allowance | None = None  # that the same job had before, if its rows here are the same
     digest: str | None = None  # of the version that it holds
     outcome: Outcome | None = None  # the one in its log, or the one that it asks for
+    holdup: Finding | None = None  # what has kept it from going on for a while
     needs_bytes: Count = 0  # the allowance that its next send needs
     sent_bytes: dict[str, Count] = field(default_factory=dict)
     recalls: Count = 0  # as in the last directive that it has given bytes back for

@@ -102,6 +102,7 @@ class JobRunner:
             failpoint("jobs.after_follow")
             self.start_new_jobs()
         if participant := self.participants.get(name):
+            participant.hear(timing)
             return Answer(heard, participant.report())
         outcome, sent = site.state.job(name).outcome, site.border.sent_bytes(name)
         return Answer(heard, Report(job=name, stage=Stage.ENDED, outcome=outcome, sent_bytes=sent))

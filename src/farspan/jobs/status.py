@@ -1,6 +1,6 @@
 """A job's status, from the site log and, on the leader, from the work in hand."""
 
-from farspan.jobs.api import Account, JobState, JobStatus
+from farspan.jobs.api import Account, Finding, JobState, JobStatus
 from farspan.jobs.decider import Decider
 from farspan.jobs.participant import Participant
 from farspan.jobs.protocol import Stage
@@ -41,6 +41,7 @@ def status_of(
         plan=job.plan,
         progress=participant.progress if participant else None,
         waiting_for=_waiting_for(site, job, participant, decider) if participant else {},
+        holdups=_holdups(site, job, participant, decider) if participant else [],
         sent_bytes=sum(sent.values()),
         seconds=account.seconds if account else None,
         wan_bytes=account.wan_bytes if account else None,
@@ -86,7 +87,19 @@ def _waiting_for(
     away = site.unreachable()
     if away and job.outcome is None:  # whoever else is late waits for those too
         return {peer: max(waits.values(), default=0.0) for peer in sorted(away)}
+    if holdups := _holdups(site, job, participant, decider):  # likewise
+        wait_s = max([participant.holdup.age_s(), *waits.values()])
+        waits = {each.subject: wait_s for each in holdups}
     return {peer: s for peer, s in sorted(waits.items()) if s >= OVERDUE_S or peer in away}
+
+
+def _holdups(
+    site: SiteServices, job: Job, participant: Participant, decider: Decider | None
+) -> list[Finding]:
+    """While a site is away, what the others last said may be out of date."""
+    if job.outcome or site.unreachable():
+        return []
+    return list(decider.holdups()) if decider else participant.holdups()
 
 
 def setbacks(site: SiteServices) -> dict[str, JobStatus | None]:

@@ -3,7 +3,7 @@
 import statistics
 from collections.abc import Iterator
 
-from farspan.jobs.api import Finding, JobStatus, Why
+from farspan.jobs.api import GOES_ON, Finding, JobStatus, Why
 from farspan.jobs.protocol import Inspection
 from farspan.jobs.state import MAX_RUNNING
 from farspan.jobs.status import OVERDUE_S
@@ -15,7 +15,6 @@ LONG_TRIP_S = 1.0
 STALLED_S = 5.0
 
 _GRAVEST_FIRST = ("ending", "site", "link", "error", "node", "seal", "cutoff", "bytes", "queue")
-GOES_ON = "The job goes on by itself once that is mended, and is refused at its deadline."
 
 
 def explain(

@@ -216,6 +216,9 @@ def _of_jobs(status: SiteStatus) -> Iterator[Problem]:
             yield Problem("critical", subject, cause, advice)
         if waits := {site: s for site, s in job.waiting_for.items() if s >= JOB_WAIT_NOTICE_S}:
             cause = f"{subject} has waited {max(waits.values()):.0f} s for {', '.join(waits)}"
+            if job.holdups:
+                cause += f": {'; '.join(each.cause for each in job.holdups)}"
+                advice = job.holdups[0].advice
             yield Problem("warning", subject, cause, advice)
     for model, last in status.setbacks.items():
         cause = f"the last job of model {model} published nothing"

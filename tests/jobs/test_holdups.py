@@ -1,0 +1,67 @@
+"""Every site names the site that a job really waits for, and the cause."""
+
+import pytest
+
+from farspan.errors import Refused, Unavailable
+from farspan.failpoints import Faults, arm
+from farspan.jobs import holdups
+from tests.jobs.stage import SITES, on_stage
+from tests.support.site import eventually
+
+
+@pytest.fixture(autouse=True)
+def _quickly(monkeypatch):
+    monkeypatch.setattr(holdups, "LASTING_S", 0.2)
+
+
+async def all_say(stage, culprit, cause):
+    for site in SITES:
+        await eventually(lambda: stage.table(site).find("j"), 60)  # noqa: B023
+        while True:
+            status = await stage.jobs[site].status("j", 0.1)
+            causes = [each.cause for each in status.holdups]
+            if (list(status.waiting_for), causes) == ([culprit], [cause]):
+                break
+
+
+def pass_the_deadline():
+    arm(Faults(levels={"clock.passed_s": 601}))
+
+
+@pytest.mark.parametrize("late", ["a", "c"])
+@on_stage()
+async def test_a_missing_seal_is_named_everywhere_and_in_the_refusal(stage, late):
+    for site in set(SITES) - {late}:
+        await stage.rows[site].seal("d", "night")
+    await stage.submit(wait_for_seal="night", deadline_s=600)
+    await all_say(stage, late, f"site {late} is waiting for seal night")
+    pass_the_deadline()
+    advice = "`farspan rows seal d night` there"
+    with pytest.raises(Refused, match=rf"waiting for site {late} \(.* seal night\).*{advice}"):
+        await stage.wait()
+
+
+@pytest.mark.parametrize("broken", ["a", "c"])
+@on_stage()
+async def test_a_site_that_keeps_failing_is_named_and_not_those_that_wait_for_it(stage, broken):
+    stage.script.fail(broken, "start", Unavailable("some rows have no copy"))
+    await stage.submit(deadline_s=600)
+    cause = f"site {broken} tries again after: some rows have no copy"
+    await all_say(stage, broken, cause)
+    pass_the_deadline()
+    with pytest.raises(Refused, match=rf"waiting for site {broken} \({cause}\)"):
+        await stage.wait()
+
+
+@on_stage()
+async def test_a_holdup_is_no_longer_named_once_it_is_over(stage):
+    reached, opened = stage.script.gate("b", "start")
+    for site in "ab":
+        await stage.rows[site].seal("d", "night")
+    await stage.submit(wait_for_seal="night")
+    await all_say(stage, "c", "site c is waiting for seal night")
+    await stage.rows["c"].seal("d", "night")
+    await reached.wait()
+    assert not (await stage.jobs["b"].status("j")).holdups
+    opened.set()
+    await stage.wait()
