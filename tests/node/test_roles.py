@@ -40,14 +40,11 @@ ALLOWED = {
         "PUT /v1/datasets/{dataset}/seals/{label}",
         "POST /v1/datasets/{dataset}/awaited",
         "GET /v1/datasets/{dataset}/awaited",
-        "GET /v1/datasets/{dataset}/additions",
-        "POST /v1/datasets/{dataset}/additions/held",
-        "POST /v1/datasets/{dataset}/additions/files",
         "GET /v1/datasets/{dataset}/loads",
-        "POST /v1/datasets/{dataset}/erased",
-        "POST /v1/datasets/{dataset}/returning",
         "POST /v1/datasets/{dataset}/loads",
-        "POST /v1/datasets/{dataset}/loads/{load}/undo",
+        "PUT /v1/datasets/{dataset}/loads/{load}/batches/{number}",
+        "POST /v1/datasets/{dataset}/loads/{load}/commit",
+        "PUT /v1/datasets/{dataset}/readmissions/{id}",
     ],
     "loader submitter admin": ["GET /v1/datasets/{dataset}/holdings"],
     "submitter admin": [
@@ -72,7 +69,7 @@ ALLOWED = {
     ],
     "scorer admin": [
         f"POST /v1/models/{{model}}/versions/{{version}}/scores/{what}"
-        for what in ("plan", "part", "outliers", "lookup")
+        for what in ("plan", "part", "outliers", "trial", "lookup")
     ],
     "reader scorer admin": [
         "GET /v1/models/{model}/versions/{version}/blocks/{block}",
@@ -83,6 +80,7 @@ ALLOWED = {
         "GET /v1/datasets/{dataset}/quarantines",
         "POST /v1/datasets/{dataset}/quarantines",
         "POST /v1/datasets/{dataset}/extensions",
+        "POST /v1/datasets/{dataset}/expire",
         "POST /v1/datasets/{dataset}/exposure/renew",
         "POST /v1/datasets/{dataset}/exposure/separate",
         "POST /v1/datasets/{dataset}/exposure/share",

@@ -4,8 +4,9 @@ import hashlib
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
+from farspan.backup.api import Reached
 from farspan.backup.manifest import Item
-from farspan.rows.state import State
+from farspan.rows.state import Ledger, State
 from farspan.versions.state import Versions
 
 
@@ -54,8 +55,18 @@ def relocate(
         held.holders = [sorted(holders[name]) for name in held.files()]
 
 
+def reached(rows: State) -> dict[str, Reached]:
+    def of(ledger: Ledger) -> Reached:
+        sent = (r for r in reversed(ledger.receipts.values()) if not r.load and r.op != "erase")
+        bars = (bar.id for bar in reversed(ledger.bars) if bar.id)
+        batch = next(sent, None)
+        return Reached([*ledger.committed], batch.batch_id if batch else None, next(bars, None))
+
+    return {name: of(ledger) for name, ledger in sorted(rows.ledgers.items())}
+
+
 def own_data(rows: State) -> Iterator[str]:
     """What a restore would destroy, and no other site has."""
     for name, ledger in rows.ledgers.items():
-        if ledger.receipts or ledger.segments or ledger.erased or ledger.quarantines:
+        if ledger.receipts or ledger.segments or ledger.bars or ledger.quarantines:
             yield f"loads or erasures of dataset {name}"

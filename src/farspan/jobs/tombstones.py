@@ -38,11 +38,6 @@ class Tombstones:
         self._site = site
         site.host.log.while_leader("jobs.drop_deleted", self._run)
         site.rows.check_wanted = lambda dataset: check_wanted(site, dataset)
-        site.rows.catalogues.after_loading = self._check_again
-
-    async def _check_again(self, dataset: Dataset, _began: object) -> None:
-        """A node that was behind has now applied its own entry, and any closing before that."""
-        check_wanted(self._site, dataset)
 
     async def _run(self) -> None:
         site = self._site
