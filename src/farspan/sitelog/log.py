@@ -190,11 +190,6 @@ class SiteLog:
         """A random number for each of the site's last restarts."""
         return self._replica.core.journal.roster.eras
 
-    @property
-    def site_was_down(self) -> bool:
-        """Whether the whole site has restarted since the last entry on this node's disk."""
-        return self.eras != self._replica.stored_eras
-
     def saved(self) -> Entry | None:
         """The last applied entry that is on this node's disk, unless it is saving a checkpoint."""
         journal = self._replica.core.journal

@@ -53,7 +53,6 @@ class Replica:
         self.on_new_leader: Callable[[], None] = lambda: None
         self.caught_up = False
         self.stored_time_us = 0
-        self.stored_eras: tuple[int, ...] = ()
         self.disk_error: str | None = None
         self.unreadable: str | None = None  # why this node has left the log
         self._now_us = now_us
@@ -73,7 +72,6 @@ class Replica:
         loop = asyncio.get_running_loop()
         journal = Journal(await loop.run_in_executor(self._disk, self._store.load, self._empty))
         self.stored_time_us = journal[journal.last].time_us
-        self.stored_eras = journal.roster.eras
         self.core = Core(self.core.node, self.core.incarnation, journal, Random(), self._now_us)
         self._stepped_s = time.monotonic()
         run = self._supervisor.run
