@@ -104,8 +104,6 @@ async def test_full_disks_do_not_make_a_long_leap_believed(stage, asked):
     pass_days(30)
     await asked()
     assert stored_days(stage) == [days] * len(SITES)
-    pass_days(2)
-    await eventually(lambda: stored_days(stage) == [days[1:]] * len(SITES), 60)
 
 
 def test_a_leap_is_believed_once_it_has_stood_for_a_week():

@@ -36,7 +36,7 @@ def severities(progress=None, datasets=(), **n1):
         )
         for node in ("n0", "n1", "n2")
     ]
-    job = SimpleNamespace(job="j", ended=False, progress=progress, waiting_for={})
+    job = SimpleNamespace(job="j", ended=False, progress=progress, waiting_for={}, holdups=[])
     status = SiteStatus(
         site="a",
         node="n0",

@@ -188,8 +188,12 @@ def describe_state(status: JobStatus) -> str:
     return status.state
 
 
+def _causes(status: JobStatus) -> str:
+    return "".join(f"; {each.cause}" for each in status.holdups)
+
+
 def headline(status: JobStatus) -> str:
-    text = f"job {status.job}: {describe_state(status)}"
+    text = f"job {status.job}: {describe_state(status)}{_causes(status)}"
     if status.reason:
         text += f": {status.reason}"
     if status.state == "committed":
@@ -223,9 +227,9 @@ def narrator() -> Callable[[JobStatus], None]:
 
     def narrate(status: JobStatus) -> None:
         nonlocal last
-        if not status.ended and describe_state(status) != last:
-            last = describe_state(status)
-            note(last)
+        text = printable(describe_state(status) + _causes(status))
+        if not status.ended and text != last:
+            note(last := text)
 
     return narrate
 

@@ -179,4 +179,5 @@ def _committed(status: JobStatus) -> JobStatus:
             raise FarspanError(f"job {status.job} failed: {status.reason}")
     waiting = f" for site {', '.join(status.waiting_for)}" if status.waiting_for else ""
     state = f"waiting{waiting}" if waiting else status.state
+    state += "".join(f"; {each.cause}" for each in status.holdups)
     raise NotReady(f"job {status.job} is still {state}; see `farspan job why {status.job}`")

@@ -239,6 +239,7 @@ async function drawDetail(job) {
     rounds: manifest?.solution.rounds,
     ...(manifest ? accuracyFacts(manifest) : { "variance missed so far": percent(quality?.missed_estimate) }),
     "waiting on": Object.entries(waits).map(([who, s]) => `${who} (${duration(s)})`).join(", "),
+    cause: job.holdups.map((each) => each.cause).join("; "),
     "deadline in": ended(job) ? null : duration((job.deadline_us - status.now_us) / 1e6),
     reason: job.reason,
   };
