@@ -80,7 +80,9 @@ A restore that only the safety net notices gets no such rule, since the earlier 
 ## Pruning
 
 Backups are ordered by a serial number. One that is dated after a later one expires with that one, so a leap of the clocks cannot keep erased rows.
-A nightly command also runs on a site that has just been wiped, and would in time prune every good backup. So a site with an unsettled loss prunes none.
+A nightly command also runs on a site that has just been wiped, and would in time prune every good backup. At first, a site with an unsettled loss only pruned none.
+An independent, model-run check then showed that the plain restore took that empty backup, as the newest. A lone site, which records no loss when it is wiped, would have pruned too.
+Now each manifest has a mark of the site's backup secret. A site that lacks that secret is refused while it has no rows or an unsettled loss.
 
 ## Copies of data folders
 

@@ -41,6 +41,7 @@ def test_a_wiped_site_is_restored_by_the_plain_commands(tmp_path, monkeypatch):
 
         federation.wipe(SITE)
         federation.wait_ready()
+        assert "was wiped" in farspan("site", "backup", store, "--keep-days", 0, code=2)
         for node in federation.nodes(SITE):
             federation.arm(SITE, node, {"backup.before_download": Trap("enospc", times=None)})
         assert "No space left" in farspan("site", "restore", store, code=75)

@@ -7,7 +7,7 @@ import pytest
 from farspan import failpoints
 from farspan.backup.manifest import Item, expired
 from farspan.backup.transfer import Transfer
-from farspan.errors import BadInput, NotReady
+from farspan.errors import BadInput, Conflict, NotReady
 from farspan.rows.storage.compaction import SMALL_SEGMENTS
 from tests.backup.staged import backups, copies_in_log, copies_on_disk, hold_uploads, resume, wipe
 from tests.jobs.stage import SITES, on_stage
@@ -119,10 +119,15 @@ async def test_pruning_takes_erased_rows_out_of_the_store(stage, store):
     assert len(names(store, "files")) == third.backup.files + 1
 
     await wipe(stage, "b")  # and its nightly backup runs before anybody has restored it
-    empty = await backups(stage, "b").back_up(store, keep_days=0)
-    assert empty.backup.unsettled and not empty.pruned and "not settled" in empty.notes[0]
-    await backups(stage, "b").restore(store, backup=third.backup.name)
+    await backups(stage, "b").back_up(store.with_name("elsewhere"))
+    await stage.put("b", "tonight")
+    with pytest.raises(Conflict, match="from before site b was wiped"):
+        await backups(stage, "b").back_up(store, keep_days=0)
+    await wipe(stage, "b")
+    await backups(stage, "b").restore(store)
     assert await stage.rows["b"].receipt("d", "kept")
+    fourth = await backups(stage, "b").back_up(store, keep_days=0)
+    assert fourth.backup.unsettled and not fourth.pruned and "not settled" in fourth.notes[0]
 
 
 @on_stage()

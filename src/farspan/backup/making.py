@@ -8,8 +8,17 @@ from contextlib import suppress
 
 from farspan.backup import keys
 from farspan.backup.api import BackupRequest, Progress, Report
-from farspan.backup.contents import stored_files
-from farspan.backup.manifest import KINDS, Body, Head, Item, Manifest, expired, next_name
+from farspan.backup.contents import own_data, stored_files
+from farspan.backup.manifest import (
+    KINDS,
+    Body,
+    Head,
+    Item,
+    Manifest,
+    expired,
+    lineage_of,
+    next_name,
+)
 from farspan.backup.pins import Snapshot
 from farspan.backup.repository import FILES, MANIFESTS, Repository
 from farspan.backup.site import Draw, Site
@@ -17,7 +26,7 @@ from farspan.backup.transfer import GREET, THREADS, UPLOAD, Done, Task, is_intac
 from farspan.border.accounts import DAY_US
 from farspan.border.audit import FLUSH
 from farspan.concurrency import first_of, together
-from farspan.errors import BadInput, FarspanError, NotFound, NotReady, Unavailable
+from farspan.errors import BadInput, Conflict, FarspanError, NotFound, NotReady, Unavailable
 from farspan.failpoints import failpoint
 from farspan.sitelog.restoring import FROZEN
 
@@ -47,7 +56,10 @@ class Making:
         self._progress.phase = "preparing"
         readers = await self._readers()
         names = await self._run(self._repository.names)
-        self._stored = await self._run(self._reusable, names)
+        newest = await self._run(self._newest, names)
+        if names:
+            self._check_not_wiped(newest)
+        self._stored = await self._run(self._reusable, newest)
         if not site.table.state.secret:
             await site.table.propose(Draw(secrets.token_bytes(keys.KEY_BYTES)))
         self._secret = site.table.state.secret
@@ -65,6 +77,7 @@ class Making:
             unsettled=unsettled,
             slots=[keys.slot_for(holder, public, key) for public, holder in readers.items()],
             files=self._needed,
+            lineage=lineage_of(self._secret),
         )
         manifest = Manifest.of(next_name(names, time_us), head, body, key)
         await self._run(self._write_manifest, manifest)
@@ -90,12 +103,26 @@ class Making:
         readers = {keys.public_bytes(each.public_key()): "the authority" for each in authorities}
         return readers | {public: f"node {node}" for node, public in nodes.items()}
 
-    def _reusable(self, names: list[str]) -> dict[str, int]:
+    def _newest(self, names: list[str]) -> Head | None:
+        with suppress(BadInput, NotFound):
+            return self._repository.manifest(names[-1]).head if names else None
+        return None
+
+    def _check_not_wiped(self, newest: Head | None) -> None:
+        """Its nightly backup would become the one that a restore takes, and prune the others."""
+        services, secret = self._site.services, self._site.table.state.secret
+        if secret and (not newest or newest.lineage in ("", lineage_of(secret))):
+            return
+        if services.state.history.open_loss() or not any(own_data(services.rows.store.state)):
+            raise Conflict(
+                f"{self._repository.location} has backups from before site {self._site.name} was "
+                "wiped, and a new one would hide them; run `farspan site restore`, or load the "
+                "rows again and settle any loss, or back up to another place"
+            )
+
+    def _reusable(self, newest: Head | None) -> dict[str, int]:
         """Files are written whole, so all are, unless their size has changed since."""
-        files, sizes = self._repository.files(), {}
-        for name in names[-1:]:
-            with suppress(BadInput, NotFound):
-                sizes = self._repository.manifest(name).head.files
+        files, sizes = self._repository.files(), newest.files if newest else {}
         return {name: size for name, size in files.items() if sizes.get(name, size) == size}
 
     async def _yield_to_erasures(self, snapshot: Snapshot) -> None:

@@ -62,6 +62,7 @@ class Head(Struct, frozen=True, kw_only=True):
     unsettled: bool
     slots: list[Slot]
     files: dict[str, int]  # all that a restore reads, with their sizes in bytes
+    lineage: str = ""  # the same for all backups of a site, until it is wiped and not restored
 
 
 class Body(Struct, frozen=True, kw_only=True):
@@ -129,6 +130,10 @@ class Manifest(Struct, frozen=True):
 
 def _first_line(rest: bytes) -> bytes:
     return f"farspan-backup {FORMAT_VERSION} {hashlib.sha256(rest).hexdigest()}".encode()
+
+
+def lineage_of(secret: bytes) -> str:
+    return keys.derive(secret, "lineage")[:16].hex()
 
 
 def next_name(names: list[str], time_us: int) -> str:
