@@ -21,7 +21,7 @@ from farspan.kernels.rows import Renumbering
 from farspan.kernels.warm import compile_scores
 from farspan.parameters import Floats, Parameters
 from farspan.scores.formulas import ZERO_VARIANCE, Formulas
-from farspan.scores.picks import Ranking
+from farspan.scores.picks import FIRST_RUN, Ranking
 from farspan.sitelog.host import Host
 from farspan.versions.history import Held
 from farspan.versions.reads import Reads
@@ -69,16 +69,20 @@ class Items:
         slots, blocks = asyncio.Semaphore(_BLOCKS_AT_ONCE), range(len(self._held.holders))
         await self._host.io(self._join, await together_within(slots, facts_of, blocks))
         await self._host.io(compile_scores, self.dtype.name, self.k)
-        self._kept = await self._panel(0, self._places_within(KEPT_SHARE))
+        self.kept = await self._panel(0, self._places_within(KEPT_SHARE))
+        self._head = await self.loadings(self.ranking.places[:FIRST_RUN])
 
     @property
     def size_bytes(self) -> int:
         """About what it keeps."""
-        return int(self._kept.values.nbytes + _ITEM_BYTES * self.width)
+        return self.bytes_with(len(self.kept.values))
+
+    def bytes_with(self, places: int) -> int:
+        return self.dtype.itemsize * self.k * (places + FIRST_RUN) + _ITEM_BYTES * self.width
 
     @property
     def is_whole(self) -> bool:
-        return len(self._kept.values) == len(self.columns)
+        return len(self.kept.values) == len(self.columns)
 
     async def panels(self, only: Places | None = None) -> AsyncIterator[tuple[int, Narrow]]:
         """The loadings of all places, or `only` some, in panels, each after its first position."""
@@ -86,21 +90,30 @@ class Items:
             for first in range(0, len(only), SLAB):
                 yield first, narrow(await self.loadings(only[first : first + SLAB]), self.dtype)
             return
-        yield 0, self._kept
+        yield 0, self.kept
         step = self._places_within(PANEL_SHARE)
-        for first in range(len(self._kept.values), len(self.columns), step):
+        for first in range(len(self.kept.values), len(self.columns), step):
             yield first, await self._panel(first, first + step)
 
     async def loadings(self, places: Places) -> Floats:
         """(n, k), of places in any order."""
-        away = np.flatnonzero(places >= len(self._kept.values))
-        loadings: Floats = await self._host.io(
-            lambda: self._kept.values.take(places, 0, mode="clip").astype(np.float32, copy=False)
-        )
+        away = np.flatnonzero(places >= len(self.kept.values))
+        loadings = await self._host.io(self._of_kept, places)
         if len(away):
             items = await self._reads.items(self._held, self.columns[places[away]].tolist())
             loadings[away] = items.components
         return loadings
+
+    async def ranked(self, run: slice) -> Floats:
+        """The loadings of one of the ranking's runs. The first is all that most rows need."""
+        return await self.loadings(self.ranking.places[run]) if run.start else self._head
+
+    def ranked_if_whole(self, run: slice) -> Floats:
+        assert self.is_whole
+        return self._of_kept(self.ranking.places[run]) if run.start else self._head
+
+    def _of_kept(self, places: Places) -> Floats:
+        return self.kept.values.take(places, 0, mode="clip").astype(np.float32, copy=False)
 
     def _places_within(self, share: int) -> int:
         """Whole slabs, which is what the kernels take."""
@@ -168,7 +181,7 @@ class Cache:
         items = Items(self._host, self._reads, held)
         try:
             async with self._loading:
-                self._make_room((items.dtype.itemsize * items.k + _ITEM_BYTES) * items.width)
+                self._make_room(items.bytes_with(items.width))
                 await items.load()
         except BaseException:
             self._drop(key)

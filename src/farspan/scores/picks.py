@@ -16,7 +16,7 @@ from farspan.parameters import Floats
 from farspan.scores.api import NO_PICK
 
 _TILE_ITEMS, _TILE_VALUES = 512, 2**17  # whose values stay in the L2 cache
-_FIRST_RUN, _LONGEST_RUN = 2**11, 2**13  # items whose loadings are fetched together
+FIRST_RUN, _LONGEST_RUN = 2**11, 2**13  # items whose loadings are fetched together
 _SKIP = 64  # values that are compared as vectors
 _SLACK = 1 + 1e-4  # for the rounding of float32 sums
 
@@ -36,7 +36,7 @@ class Ranking(NamedTuple):
         return Ranking(places, mean[places], longest, highest)
 
     def runs(self) -> Iterator[slice]:
-        start, size = 0, _FIRST_RUN
+        start, size = 0, FIRST_RUN
         while start < len(self.places):
             yield slice(start, start + size)
             start, size = start + size, min(2 * size, _LONGEST_RUN)

@@ -46,7 +46,9 @@ class Scorer:
     async def few(self, top: int) -> tuple[Floats, NDArray[np.int32]]:
         """The scores and picks of one chunk, for which a pass over a large version is too much."""
         (chunk,) = self._chunks
-        scoring = await self._run(Scoring, self._items, chunk, not self._items.is_whole)
+        if self._items.is_whole:
+            return await self._run(_at_once, self._items, chunk, top)
+        scoring = await self._run(Scoring, self._items, chunk, True)
         await multiply(self._items, [scoring.product], self._run, scoring.used)
         scores = scoring.finish()
         return scores, await self._picks([scoring], scores, top)
@@ -70,9 +72,7 @@ class Scorer:
             for rows, each in zip(own, work, strict=True)
         ]
         await scan(items, picks, self._run)
-        places = np.concatenate([each.places for each in picks])
-        places[places != NO_PICK] = items.columns[places[places != NO_PICK]]
-        return places
+        return _columns(items, np.concatenate([each.places for each in picks]))
 
 
 async def multiply(
@@ -89,5 +89,22 @@ async def scan(items: Items, picks: Sequence[Picks], run: OnThread) -> None:
     for some in ranking.runs():
         if not (unfinished := [each for each in picks if each.may_improve(ranking, some.start)]):
             return
-        loadings = await items.loadings(ranking.places[some])
+        loadings = await items.ranked(some)
         await together(run(each.scan, ranking, some.start, loadings) for each in unfinished)
+
+
+def _at_once(items: Items, rows: Csr, top: int) -> tuple[Floats, NDArray[np.int32]]:
+    """With a whole version, in one turn of a thread. On a busy node, each turn is a wait."""
+    scoring = Scoring(items, rows)
+    scoring.product.add(0, items.kept)
+    picks = Picks(scores := scoring.finish(), items.formulas.deviations, scoring.seen, top)
+    for some in items.ranking.runs() if top else ():
+        if not picks.may_improve(items.ranking, some.start):
+            break
+        picks.scan(items.ranking, some.start, items.ranked_if_whole(some))
+    return scores, _columns(items, picks.places)
+
+
+def _columns(items: Items, places: NDArray[np.int32]) -> NDArray[np.int32]:
+    places[places != NO_PICK] = items.columns[places[places != NO_PICK]]
+    return places

@@ -148,7 +148,9 @@ class ScoreService:
                 rows = await self._keyed.of_keys(cut, some)
                 found |= {row.key: row for row in await self._users(held, items, rows, asked.top)}
         answer = Found(held.manifest.version, [found.get(key) for key in keys])
-        return await self._host.io(json_response, answer)
+        if len(keys) > _KEYS_AT_ONCE:
+            return await self._host.io(json_response, answer)
+        return json_response(answer)
 
     async def _users(self, held: Held, items: Items, rows: KeyedRows, top: int) -> list[UserScores]:
         scores, picks = await Scorer(items, rows.shard, self._host.io).few(top)
