@@ -12,6 +12,7 @@ import shutil
 import tempfile
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -29,7 +30,7 @@ from farspan.specs import Weighting
 from tests.scores.support import Sites, check
 from tests.support.site import Cluster
 
-RUNS, CHECKED_ROWS, TOP = 3, 2000, 10
+RUNS, CHECKED_ROWS, TOP, CALLERS = 3, 2000, 10, 8
 BATCH_ENTRIES, BASELINE_ENTRIES, SHARD_ENTRIES = 4_000_000, 2**26, 2**23
 
 
@@ -184,14 +185,16 @@ def lookups(options):
             while not done.is_set():
                 bench.sites.fit("other", "d", options.k)
 
+        def look_up(user, due_s):
+            time.sleep(max(0, due_s - time.perf_counter()))
+            (row,) = bench.sites.scores.lookup("m", [user], top=TOP).rows
+            return row, time.perf_counter() - due_s
+
         def measure(meanwhile):
             users = (options.rows ** rng.random(options.lookups)).astype(int) - 1
-            found, latencies_s, due_s = [], [], time.perf_counter()
-            for user in users.tolist():
-                due_s += rng.exponential(1 / options.rate)
-                time.sleep(max(0, due_s - time.perf_counter()))
-                found += bench.sites.scores.lookup("m", [user], top=TOP).rows
-                latencies_s.append(time.perf_counter() - due_s)
+            times_s = time.perf_counter() + rng.exponential(1 / options.rate, len(users)).cumsum()
+            with ThreadPoolExecutor(CALLERS) as pool:
+                found, latencies_s = zip(*pool.map(look_up, users.tolist(), times_s), strict=True)
             lines = {n: {"scores": row.scores} for n, row in enumerate(found)}
             check(lines, model, range(len(users)), rows[users])
             median, slow = 1000 * np.quantile(latencies_s, [0.5, 0.99])

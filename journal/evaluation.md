@@ -1,10 +1,10 @@
 # Held-out figures from one version
 
-Trying five values of k took five jobs, which spent 8 of a privacy budget of 10. The first k' components of a version are the PCA for k', so one version should be enough.
-But a site's rows were all part of that version, so hiding some of their entries afterwards does not hold them out.
+Trying five values of k took five jobs, which spent 8 of a privacy budget of 10. The first k' components of a version are the PCA for k', so one version
+should be enough. But a site's rows were all part of that version, so hiding some of their entries afterwards does not hold them out.
 
-We compared each option with the truth: an exact PCA without the test users, who then had a fifth of their items hidden. There were 1,500 test users, and 500 of CiteULike-a.
-The cells have recall@10 and the share of variance. The generated rows are 20,000 x 5,000 with 16 tastes.
+We compared each option with the truth: an exact PCA without the test users, who then had a fifth of their items hidden. There were 1,500 test users, and 500
+of CiteULike-a. The cells have recall@10 and the share of variance. The generated rows are 20,000 x 5,000 with 16 tastes.
 
 | | Gowalla, k = 32 | k = 128 | CiteULike-a, k = 32 | k = 128 | generated, k = 32 | k = 128 |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -18,8 +18,9 @@ Without a correction, recall is up to 58% too high and the variance up to 77%, a
 We expected the two forms that are nearer to first-order perturbation theory to win. The plain power step was closer and has no constant to choose, so we took it.
 It is within 11% of the truth in every cell of the table. It costs two inner products for each row, and vanishes as the rows grow many.
 
-It falls short where components are mere noise, since one power step moves those too little. On 4,000 rows of six tastes with IDF and unit rows, at k = 64,
-it gave a recall of 0.126 for a true 0.094, where no correction gave 0.184. With raw values it gave 0.075 for 0.073. Doing better needs each row's variance outside the components, which is another pass over all rows.
+It falls short where components are mere noise, since one power step moves those too little. On 4,000 rows of six tastes with IDF and unit rows, at k = 64, it
+gave a recall of 0.126 for a true 0.094, where no correction gave 0.184. With raw values it gave 0.075 for 0.073. Doing better needs each row's variance
+outside the components, which is another pass over all rows.
 
 Two options were not built. Holding rows out of the job itself would make the published model worse, and would need every site to agree.
 Entries that arrive after the cut are truly held out, but there are none just after the job, when k is chosen.

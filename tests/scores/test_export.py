@@ -10,9 +10,10 @@ import scipy.sparse as sp
 
 from farspan import Client
 from farspan.errors import BadInput, Forbidden, NotFound, NotReady, Refused
+from farspan.scores.items import KEPT_SHARE
 from farspan.specs import Weighting
 from tests.scenarios.commands import Terminal
-from tests.scores.support import check, check_picks, keys, read, sites_in, users
+from tests.scores.support import MEMORY_BYTES, check, check_picks, keys, read, sites_in, users
 from tests.support.waiting import until
 
 X = users(3000)
@@ -189,3 +190,30 @@ def test_a_lookup_names_a_wrong_model_or_key(sites):
     for wrong in "u0", [""], [1.5]:
         with pytest.raises(BadInput):
             sites.scores.lookup("plays", wrong)
+
+
+def test_a_user_who_is_erased_and_readmitted_is_scored_only_by_the_new_row(sites, tmp_path):
+    row_keys, today = sites.fill("back", X), datetime.now(UTC).date()
+    model = sites.fit("back")
+    sites.erase("back", ["u0"])
+    sites.here.rows.readmit("back", ["u0"], today)
+    sites.put("back", ["u0"], X[7:8], as_of=today)
+    sites.scores.write("back", out := tmp_path / "out")
+    check(read(out), model, row_keys[1:], X[1:])
+    sites.scores.write("back", out, current=True)
+    check(read(out), model, row_keys, sp.vstack([X[7:8], X[1:]]))
+
+
+def test_a_version_that_is_larger_than_a_node_may_keep_gives_the_same(sites, tmp_path):
+    width, k = 600_000, 32
+    assert 4 * width * k > MEMORY_BYTES // KEPT_SHARE
+    rows = sp.csr_array((X.data, X.indices * 1000, X.indptr), (3000, width))
+    sites.declare("wide", width)
+    sites.put("wide", keys(3000), rows)
+    model = sites.fit("wider", "wide", k).download()
+    sites.scores.write("wider", tmp_path / "out", top=600)
+    check(lines := read(tmp_path / "out"), model, keys(3000), rows)
+    found = sites.scores.lookup("wider", keys(3), top=5).rows
+    check({row.key: {"scores": row.scores} for row in found}, model, keys(3), rows[:3])
+    check_picks([row.picks for row in found], model, rows[:3], 5)
+    check_picks([lines["u0"]["picks"]], model, rows[:1], 600)

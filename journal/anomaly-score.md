@@ -1,0 +1,34 @@
+# An anomaly score for three kinds of bot
+
+[`fraud_score`](fraud-score.md) had an AUC of 0.997 on random items, and 0.00 on a stream farm of three related items that are played 2,000 times each.
+It had also been tried only on bots that the version had not seen. A site's bots are among its rows.
+
+So every trial here adds four kinds of bot to the rows before the fit, each a quarter of a percent: items drawn uniformly, items drawn by popularity, farms,
+and crawlers of 20 times the mean length. The fits were of pooled rows, with `log1p`. That showed a second failure. The crawlers form a component of their
+own, on which all rare items correlate, and a random bot then looks more coherent than any user.
+
+| AUC, uniform / by popularity | strong tastes | Zipf, 16 tastes | Zipf, 400 tastes | equal popularity | Gowalla | CiteULike-a |
+| --- | --- | --- | --- | --- | --- | --- |
+| `fraud_score` | 1.00 / 1.00 | 0.06 / 0.81 | 0.00 / 0.68 | 0.90 / 0.92 | 0.93 / 0.88 | 1.00 / 1.00 |
+| rarity: the mean of -log(popularity) | 0.49 / 0.38 | 0.99 / 0.61 | 1.00 / 0.65 | 0.55 / 0.45 | 0.85 / 0.42 | 0.82 / 0.37 |
+| surprise: -log of each item's value, as predicted from the row's others | 1.00 / 1.00 | 0.98 / 0.88 | 1.00 / 0.90 | 0.89 / 0.91 | 0.88 / 0.54 | 0.98 / 0.96 |
+| worst of fraud, rarity, length and values | 1.00 / 1.00 | 1.00 / 0.79 | 1.00 / 0.67 | 0.91 / 0.89 | 0.94 / 0.88 | 0.98 / 0.98 |
+| the same with surprise for rarity | 1.00 / 1.00 | 0.99 / 0.89 | 1.00 / 0.87 | 0.92 / 0.90 | 0.94 / 0.88 | 0.99 / 0.99 |
+
+Farms had 1.00 in both combinations, and crawlers 0.985 or more. The surprise is the better signal against bots that copy popularity, but it reaches 0.95
+nowhere that rarity does not. It also needs each row's finished scores, and so a second pass over a version that may not fit in memory, and a kernel of its
+own. Rarity needs one number for each item, so we chose it.
+
+**Combining.** Each signal is measured from its median, in units of the distance to its upper decile, over the site's first 4,096 rows in key-hash order. A
+few percent of bots hardly move those. The worst signal counts, which also gives the reason. We did not try a learnt sum, since no site has labels.
+
+| change | what it gained by itself |
+| --- | --- |
+| Judge rarity and fraud against rows of like length, in four groups | Honest rows at 3 or more fell from 2.2% to 0.4% on Zipf rows of 16 tastes, since short rows are noisy. |
+| Allow rarity half a deviation | On CiteULike-a, the AUC rose from 0.981 to 0.992, and honest rows at 3 fell from 0.50% to 0.25%. A whole deviation cost the Zipf rows 0.013. |
+| Allow length half a deviation, and not one | Worse: on Gowalla 0.929 for 0.943, and twice the honest rows at 3 on Zipf rows. |
+| Take the means over 32 evenly spaced items | It cost at most 0.03 of `fraud_score`'s AUC, and 64 items cost 0.01. A row now gives 32, and one in 64 beyond, so long rows need no second full product. |
+
+**Limits.** Where a user's tastes are not in the model and all items are equally popular, nothing tells that user from a random bot. At k = 32 with 40 fading
+tastes, the AUC stayed at 0.91, and k = 64 gave 0.96. An AUC is about order, and 3 is a cautious bar: on both real sets it lists every farm, but almost none
+of the random bots. [The current figures](../docs/performance.md#scoring) are from real nodes.
