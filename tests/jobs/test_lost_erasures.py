@@ -87,7 +87,8 @@ async def test_a_wiped_site_can_only_count_them(stage):
     for key, left in zip("uv", "21", strict=True):
         with pytest.raises(Conflict, match=f"dataset d: {left}, which a wiped site can only count"):
             await resume(stage)
-        await stage.rows["b"].erase("d", [key])
+        for _ in range(2):  # as a script without ids does when it is run again
+            await stage.rows["b"].erase("d", [key])
     await resume(stage)
 
 

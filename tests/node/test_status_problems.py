@@ -13,6 +13,7 @@ from farspan.versions.api import Loss
 
 HEALTH = SimpleNamespace(
     device_trouble=None,
+    restoring=None,
     leader="n0",
     release="1",
     trouble=None,

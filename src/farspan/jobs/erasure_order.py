@@ -87,5 +87,5 @@ def unrepeated(lost: Lost, bars: Sequence[Bar]) -> list[Note]:
 
 
 def uncounted(lost: Lost, bars: Sequence[Bar]) -> int:
-    """Notes that the site cannot read can only be counted."""
-    return max(0, lost.unreadable - sum(bool(bar.digest) for bar in bars))
+    """Notes that the site cannot read can only be counted. A second sending does not count."""
+    return max(0, lost.unreadable - len(worth_telling(bars)))
