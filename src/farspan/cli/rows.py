@@ -110,7 +110,7 @@ def list_datasets(profile: ProfileOption = None, as_json: JsonOption = False) ->
 
 @datasets.command("show")
 def show_dataset(name: str, profile: ProfileOption = None, as_json: JsonOption = False) -> None:
-    """Show what this site stores of a dataset, and whether every file has two copies."""
+    """Show what this site stores of a dataset, and whether every file has all its copies."""
     held = _client(profile).holdings(name)
     lines = [
         _describe(held.dataset),
