@@ -17,6 +17,7 @@ from farspan.border.service import Border
 from farspan.client.backups import BackupsClient
 from farspan.client.operator import OperatorClient
 from farspan.errors import Conflict, NotReady
+from farspan.inputs import staging
 from farspan.jobs.api import Resume
 from farspan.jobs.service import JobService
 from farspan.node.credentials import Credentials
@@ -77,13 +78,14 @@ class Operator:
 
     def load(self):
         chance, load_id = self.chance, f"load{len(self.runs)}"
-        kind = chance.choice(["replace", "replace", "unnamed", "add", "add", "full"])
+        kind = chance.choice(["replace", "replace", "unnamed", "add", "add", "full", "full"])
         run = Run(self._lines(), None if kind == "unnamed" else load_id, full=kind == "full")
         self._run(replace(run, op="add" if kind == "add" else "replace", **self._date()))
 
     def rerun(self):
-        if self.runs:
-            self._run(self.chance.choice(self.runs[-5:]))
+        unfinished = [load.run for load in self.books.open.values()]
+        if runs := self.runs[-3:] + unfinished[-3:]:
+            self._run(self.chance.choice(runs))
 
     def correct(self):
         if named := [run for run in self.runs[-2:] if run.load_id]:
@@ -170,6 +172,7 @@ class Operator:
         self.runs.append(run)
         options = asdict(run) | {"lines": self.chance.sample(run.lines, len(run.lines))}
         options["replay"] = self.replay
+        staging.BATCH_BYTES = self.chance.choice([700, 1500])  # so a rerun would split elsewhere
         if saved := self.books.saved(run):
             loaded = self.site.load(**options)
             assert (loaded.rows, loaded.batches_found) == (saved.rows, loaded.batches)
@@ -198,6 +201,9 @@ class Operator:
         assert (loaded.rows, loaded.erased_rows) == (rows, len(run.users) - rows)
         return "corrected" if loaded.corrected else "resumed" if loaded.batches_found else "loaded"
 
+    def _meanwhile(self):
+        self.put() if self.chance.random() < 0.3 else self.step()
+
     def _eventfully(self, options):
         """The loader may die, which gives None, and another step may come between two of its."""
         event, place = self.chance.random(), self.chance.choice([0, 1, 2, "commit"])
@@ -206,7 +212,7 @@ class Operator:
             if event < 0.25 and not self.replay:
                 return self.gate.run_until(place, self.site.load, **options)
             if event < 0.65 and not within_another:
-                self.gate.before(place, self.step)
+                self.gate.before(place, self._meanwhile)
             return self.site.load(**options)
         finally:
             self.loading = within_another
