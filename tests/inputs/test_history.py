@@ -6,10 +6,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from farspan.client.history import ingest_history
+from farspan.client.history import ingest_any, ingest_history
 from farspan.errors import BadInput, Conflict
 from farspan.inputs.days import days_of
-from tests.inputs.site import TODAY, ago, table
+from tests.inputs.site import TODAY, Died, ago, table
 
 LINES = [(f"u{n % 40}", "abc"[n % 3], n % 4 + 1, ago(n % 7)) for n in range(420)]
 KEPT = [line[:3] for line in LINES if line[3] >= ago(5)]
@@ -79,6 +79,44 @@ def test_a_rerun_adds_nothing_twice_and_seals_only_at_the_end(site, gate):
     for _ in range(2):
         load(site, history(LINES), **options)
         site.check(KEPT)
+
+
+@pytest.mark.parametrize("correction", [False, True])
+def test_a_label_does_not_count_while_only_some_days_are_saved(site, correction):
+    def die(stage, share):
+        if stage == "saving":
+            raise Died
+
+    site.declare(TODAY)
+    night = {"op": "add", "load_id": "h", "seal": "all", "correct": True}
+    if correction:  # its last day stays as it is
+        load(
+            site, history([("old", "a", 1, ago(5)), *(x for x in LINES if x[3] == TODAY)]), **night
+        )
+    with pytest.raises(Died):
+        load(site, history(LINES), on_progress=die, **night)
+    with pytest.raises(Conflict, match="has not committed"):
+        site.client.seal_if_whole("d", "all")
+    assert not site.sealed("all")
+    load(site, history(LINES), **night)
+    site.check(KEPT, cut := site.cut((seal := site.sealed("all")).time_us))
+    load(site, history(LINES), **night)
+    assert site.sealed("all") == seal and not site.differs_from(cut)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_an_id_s_lines_do_not_count_both_as_one_day_and_as_a_history(site, order):
+    def add(lines, form):
+        ingest_any(site.connection, "d", lines, op="add", load_id="h", correct=True, **form)
+
+    site.declare(TODAY)
+    first, second = [{"day": TODAY}, {"day_column": "at"}][::order]
+    lines = history([("u", "a", 1, ago(1))])
+    add(lines, first)
+    with pytest.raises(Conflict, match="would count twice"):
+        add(lines, second)
+    add(lines[:0], first), add(lines, second)
+    site.check([("u", "a", 1)])
 
 
 def test_a_correction_also_empties_a_day_that_it_lacks(site):

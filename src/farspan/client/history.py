@@ -16,14 +16,15 @@ from msgspec import Struct, structs
 from farspan.client import loading
 from farspan.client.connection import Connection
 from farspan.client.loading import Loaded, OnProgress, Run
-from farspan.client.rows import RowsClient
-from farspan.errors import BadInput
+from farspan.client.rows import RowsClient, new_id
+from farspan.errors import BadInput, Conflict
 from farspan.inputs.columns import Columns
 from farspan.inputs.entries import Entries, Source, reject
 from farspan.inputs.ids import as_texts, check_ids
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.sources import open_sources, readings
 from farspan.inputs.staging import Staged, checked_values
+from farspan.rows.api import Load
 
 LINES = pa.schema({"user": pa.large_string(), "item": pa.large_string(), "value": pa.float64()})
 
@@ -42,9 +43,12 @@ def ingest_any(
     connection: Connection, dataset: str, data: Any, day_column: str | None = None, **options: Any
 ) -> Loaded | History:
     """A history if it has a `day_column`, and otherwise one load."""
-    if day_column is None:
-        return loading.ingest(connection, dataset, data, **options)
-    return ingest_history(connection, dataset, data, day_column=day_column, **options)
+    if day_column is not None:
+        return ingest_history(connection, dataset, data, day_column=day_column, **options)
+    if options.get("day") and (load_id := options.get("load_id")):
+        days = _days_of(RowsClient(connection).loads(dataset), load_id)
+        _check_one_form(days, load_id, "with --day-column")
+    return loading.ingest(connection, dataset, data, **options)
 
 
 def ingest_history(
@@ -62,7 +66,7 @@ def ingest_history(
     """Like `loading.ingest`, for tables whose `day_column` has each line's date or time.
 
     Every line is checked before any is sent. Then each day is a load, with the id `load_id@DAY`,
-    and the last one seals. Lines of days that have left the window are counted, and left out.
+    and `seal` waits for all. Lines of days that have left the window are counted, and left out.
     """
     run, rows = Run(**declared), RowsClient(connection)
     if run.day or run.as_of or run.op == "erase":
@@ -70,7 +74,7 @@ def ingest_history(
     today, found = datetime.now(UTC).date(), rows.dataset(dataset)
     found.check_day(today, run.op)
     first = today - timedelta(found.window_days or 0)
-    seen = _earlier_days(rows, dataset, run)
+    seen = _earlier_days(rows, dataset, run.load_id) if run.load_id else {}
 
     options = structs.replace(options, day_column=day_column)
     sources = open_sources(data, options, full=run.full or run.correct)
@@ -85,31 +89,72 @@ def ingest_history(
 
     loads, added = list[Loaded](), 0
     order = sorted(days.keys() | {day for day in seen if day >= first})
+    label = _Label(client, dataset, columns, structs.replace(run, day=max(order, default=None)))
     for day in order:
         own = structs.replace(
             run,
             day=day,
             load_id=run.load_id and f"{run.load_id}@{day}",
             full=run.full and day in days,
-            seal=run.seal if day == order[-1] else None,
+            seal=None,
             seen_index=seen.get(day, 0) if run.correct else None,
         )
         source = Source(f"the lines of {day}", "table", partial(_entries, day, days.get(day, [])))
         staged = Staged([source], columns, run.op, key_prefix)
         loading.try_out(client, dataset, staged, own)
+        label.hold_for(staged, own)
         added = max(added, loading.add_unknown_items(client, dataset, columns, staged.width))
         loads.append(loading.save(client, dataset, staged, own))
         on_progress("saving", len(loads) / len(order))
-    if run.seal and not order:
-        client.seal(dataset, run.seal)
+    label.seal()
     return History(dataset, loads, expired, added, chosen)
 
 
-def _earlier_days(rows: RowsClient, dataset: str, run: Run) -> dict[date, int]:
+class _Label:
+    """Keeps a history's label from counting while only some of its days are saved.
+
+    A load without rows does that. It begins before the first day changes, and commits last.
+    """
+
+    def __init__(self, client: RowsClient, dataset: str, columns: Columns, run: Run) -> None:
+        self._client, self._dataset, self._nothing = client, dataset, Staged([], columns)
+        self._run = Run(load_id=new_id("seal"), day=run.day, seal=run.seal, replay=run.replay)
+        self._held = False
+
+    def hold_for(self, staged: Staged, run: Run) -> None:
+        """Before a day is saved. One that is there already changes nothing, and needs no hold."""
+        if not self._run.seal or self._held:
+            return
+        if not loading.begin(self._client, self._dataset, staged, run, trial=True).committed:
+            loading.begin(self._client, self._dataset, self._nothing, self._run)
+            self._held = True
+
+    def seal(self) -> None:
+        if self._held:
+            loading.save(self._client, self._dataset, self._nothing, self._run)
+        elif self._run.seal:
+            self._client.seal(self._dataset, self._run.seal)
+
+
+def _earlier_days(rows: RowsClient, dataset: str, load_id: str) -> dict[date, int]:
     """The newest load of each day under this id. If a day has no lines now, it must lose them."""
-    loads = rows.loads(dataset) if run.load_id else []
-    own = (load for load in loads if load.id == f"{run.load_id}@{load.day}")
-    return {load.day: load.index for load in sorted(own, key=lambda each: each.index) if load.day}
+    loads = rows.loads(dataset)
+    _check_one_form([load for load in loads if load.id == load_id], load_id, "with one --day")
+    own = sorted(_days_of(loads, load_id), key=lambda load: load.index)
+    return {load.day: load.index for load in own if load.day}
+
+
+def _days_of(loads: Sequence[Load], load_id: str) -> list[Load]:
+    return [load for load in loads if load.id == f"{load_id}@{load.day}"]
+
+
+def _check_one_form(others: Sequence[Load], load_id: str, form: str) -> None:
+    """A load and a history of one id have different ids at the site, so both would count."""
+    if any(load.rows for load in others):
+        raise Conflict(
+            f"load {load_id} was saved {form}, and its lines would count twice; first take it "
+            f"back, by loading a table without lines {form}, --id {load_id} and --correct"
+        )
 
 
 def _split(

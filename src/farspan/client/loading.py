@@ -211,7 +211,7 @@ def try_out(client: RowsClient, dataset: str, staged: Staged, run: Run) -> None:
         raise BadInput("a full load without a single row would remove every row")
     doubt = missing_rows(staged.sources) if run.correct else None
     if doubt or staged.width > staged.columns.count:
-        load = client.begin_load(dataset, _request(client, dataset, staged, run), trial=True)
+        load = begin(client, dataset, staged, run, trial=True)
         if doubt and load.corrects and not load.committed:
             raise doubt
 
@@ -244,7 +244,7 @@ def save(
     """Begin the load, or find it again. Stage the batches that the site lacks, and commit."""
     # Before the load begins, so that every run finds the same numbers.
     client.await_items(dataset, staged.columns.new.texts.to_pylist())
-    load = client.begin_load(dataset, _request(client, dataset, staged, run))
+    load = begin(client, dataset, staged, run)
     found = load.batches - len(load.missing)
     for _ in range(COMMIT_ATTEMPTS):
         _stage(client, dataset, staged, load, on_progress)
@@ -258,9 +258,10 @@ def save(
     )
 
 
-def _request(client: RowsClient, dataset: str, staged: Staged, run: Run) -> LoadRequest:
+def begin(client: RowsClient, dataset: str, staged: Staged, run: Run, trial: bool = False) -> Load:
+    """Open the load, or find it again. A `trial` changes nothing."""
     assert staged.op != "erase"
-    return LoadRequest(
+    request = LoadRequest(
         op=staged.op,
         content=staged.content,
         bounds=staged.bounds,
@@ -276,6 +277,7 @@ def _request(client: RowsClient, dataset: str, staged: Staged, run: Run) -> Load
         index_base=staged.index_base,
         seen_index=run.seen_index,
     )
+    return client.begin_load(dataset, request, trial=trial)
 
 
 def _stage(
