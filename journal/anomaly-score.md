@@ -26,6 +26,8 @@ few percent of bots hardly move those. The worst signal counts, which also gives
 | --- | --- |
 | Judge rarity and fraud against rows of like length, in four groups | Honest rows at 3 or more fell from 2.2% to 0.4% on Zipf rows of 16 tastes, since short rows are noisy. |
 | Allow rarity half a deviation | On CiteULike-a, the AUC rose from 0.981 to 0.992, and honest rows at 3 fell from 0.50% to 0.25%. A whole deviation cost the Zipf rows 0.013. |
+| Bound each spread by 1.25 times that of the upper quartile | With a fifth of the rows bots, the AUC on Zipf rows rose from 0.943 to 0.976. With 1%, nothing changed. |
+| Give a mean over n items a spread of at least 0.5 / n | Where most users have one item, all tie, and any other value was 50 deviations out. With the line above, private Gowalla fell from 0.83 to 0.78, in one run each. |
 | Allow length half a deviation, and not one | Worse: on Gowalla 0.929 for 0.943, and twice the honest rows at 3 on Zipf rows. |
 | Take the means over 32 evenly spaced items | It cost at most 0.03 of `fraud_score`'s AUC, and 64 items cost 0.01. A row now gives 32, and one in 64 beyond, so long rows need no second full product. |
 

@@ -70,3 +70,16 @@ def test_rows_that_are_all_alike_or_empty_are_no_outliers():
     for sample in signals, signals[:1], signals[:0]:
         assert np.isfinite(anomaly.anomalies(signals, anomaly.norms_of(sample))).all()
     assert anomaly.anomalies(signals, anomaly.norms_of(signals)).max() == 0
+
+
+def test_where_most_users_have_one_item_an_unresolved_one_makes_no_outlier():
+    signals = np.tile([0, 0, 3, 0.5], (1000, 1))
+    signals[::25, anomaly.FRAUD] = 1.5
+    assert anomaly.anomalies(signals, anomaly.norms_of(signals)).max() < 3
+
+
+def test_a_wave_of_bots_does_not_become_the_norm():
+    signals = np.random.default_rng(0).normal([3, 0.5, 5, 0.6], [0.6, 0.3, 0.3, 0.1], (4000, 4))
+    signals[:600, anomaly.VALUES] = np.log(2000)
+    found = anomaly.anomalies(signals, anomaly.norms_of(signals))
+    assert found[:600].min() > max(found[600:].max(), 3)

@@ -15,7 +15,9 @@ from farspan.scores.formulas import Doubles
 NORM_ROWS = 4096  # the first in key-hash order, which is a random sample
 _LENGTH_GROUPS, _LEAST_GROUP_ROWS = 4, 100
 _MOST_DEVIATIONS = 1e6
-_UPPER_DECILE = 1.2816  # in deviations of a normal distribution
+_QUARTILE, _DECILE = 0.6745, 1.2816  # the upper ones, in deviations of a normal distribution
+_LONGEST_TAIL = 1.25  # a spread by the decile over that by the quartile; beyond, it is of bots
+_ITEM_STEP = 0.5  # a mean over n items has a spread of at least this over n
 
 
 class Signal(NamedTuple):
@@ -36,7 +38,7 @@ ITEMS, VALUES, RARITY, FRAUD = range(len(SIGNALS))
 
 
 def norms_of(signals: Doubles) -> tuple[Norm, ...]:
-    """Medians and upper deciles, which a few percent of bots hardly move."""
+    """By quantiles, which bots hardly move."""
     signals = signals[np.isfinite(signals).all(axis=1)]
     if not len(signals):
         signals = np.zeros((1, len(SIGNALS)))
@@ -45,8 +47,8 @@ def norms_of(signals: Doubles) -> tuple[Norm, ...]:
     norms = []
     for column, signal in enumerate(SIGNALS):
         groups = np.array_split(by_length, count if signal.by_length else 1)
-        medians, deciles = np.array([np.quantile(g[:, column], [0.5, 0.9]) for g in groups]).T
-        spreads = np.maximum((deciles - medians) / _UPPER_DECILE, signal.least_spread)
+        medians, spreads = np.array([_median_and_spread(g[:, column]) for g in groups]).T
+        spreads = spreads.clip(min=signal.least_spread)
         lengths = [float(np.median(group[:, ITEMS])) for group in groups]
         norms.append(Norm(log_lengths=lengths, medians=medians.tolist(), spreads=spreads.tolist()))
     return tuple(norms)
@@ -73,10 +75,19 @@ def reasons(signals: Doubles, norms: tuple[Norm, ...]) -> list[str]:
     ]
 
 
+def _median_and_spread(values: Doubles) -> tuple[float, float]:
+    """A quartile that ties with the median tells nothing."""
+    median, quartile, decile = np.quantile(values, [0.5, 0.75, 0.9])
+    most = _LONGEST_TAIL * (quartile - median) / _QUARTILE
+    return median, min((decile - median) / _DECILE, most or np.inf)
+
+
 def _deviations(signals: Doubles, norms: tuple[Norm, ...]) -> tuple[Doubles, Doubles]:
     """How far each signal is above its median, and those medians."""
     lengths = signals[:, ITEMS]
     medians = np.column_stack([np.interp(lengths, n.log_lengths, n.medians) for n in norms])
     spreads = np.column_stack([np.interp(lengths, n.log_lengths, n.spreads) for n in norms])
+    means = np.array([signal.by_length for signal in SIGNALS])
+    spreads = np.maximum(spreads, _ITEM_STEP * np.outer(np.exp(-lengths), means))
     deviations = (signals - medians) / spreads - [signal.allowance for signal in SIGNALS]
     return np.nan_to_num(deviations, nan=-_MOST_DEVIATIONS, posinf=_MOST_DEVIATIONS), medians
