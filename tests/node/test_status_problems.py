@@ -13,6 +13,7 @@ from farspan.versions.api import Loss
 
 HEALTH = SimpleNamespace(
     device_trouble=None,
+    restoring=None,
     leader="n0",
     release="1",
     trouble=None,
@@ -36,7 +37,7 @@ def severities(progress=None, datasets=(), **n1):
         )
         for node in ("n0", "n1", "n2")
     ]
-    job = SimpleNamespace(job="j", ended=False, progress=progress, waiting_for={})
+    job = SimpleNamespace(job="j", ended=False, progress=progress, waiting_for={}, holdups=[])
     status = SiteStatus(
         site="a",
         node="n0",
