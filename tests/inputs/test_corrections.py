@@ -2,7 +2,7 @@
 
 import pytest
 
-from farspan.errors import Conflict, Unavailable
+from farspan.errors import Conflict, NotReady
 from farspan.rows.batch import Batch
 from tests.inputs.site import LINES, OTHER, TODAY, USERS, YESTERDAY, with_and_without_days, without
 from tests.rows.support import disks_with
@@ -101,7 +101,7 @@ def test_a_run_that_read_first_does_not_correct_one_that_read_later(site, day, h
     later = [OTHER]
     if had_run:
         site.load(OTHER, day=day, **NIGHT)
-    with pytest.raises(Unavailable, match="another run of load night"):
+    with pytest.raises(NotReady, match="another run of load night"):
         site.load(LINES, on_progress=overtaken, day=day, **NIGHT)
     site.check(OTHER)
     site.load(LINES, day=day, **NIGHT)

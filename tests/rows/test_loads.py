@@ -5,7 +5,7 @@ from datetime import timedelta
 import numpy as np
 import pytest
 
-from farspan.errors import BadInput, Conflict, NotReady, Unavailable
+from farspan.errors import BadInput, Conflict, NotReady
 from farspan.rows.batch import Batch
 from farspan.rows.commands import batches, loads
 from farspan.rows.storage import compaction
@@ -107,7 +107,7 @@ def test_a_new_run_takes_the_place_of_an_open_load_unless_it_read_earlier(with_d
     async def story(site, rows):
         old = await rows.begin("d", request_for(one("planted-key"), id="night"))
         await stage(rows, old, one("planted-key"))
-        with pytest.raises(Unavailable, match="another run"):
+        with pytest.raises(NotReady, match="another run"):
             await rows.begin("d", request_for(MANY, id="night", correct=True, seen_index=0))
         await run_load(rows, MANY, id="night", correct=True, seen_index=old.index)
         with pytest.raises(Conflict, match="no longer open"):

@@ -4,21 +4,26 @@ import itertools
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from functools import partial
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from farspan import Client
 from farspan.cli import main
 from farspan.client.connection import Connection, url
 from farspan.client.rows import RowsClient
+from farspan.errors import Unavailable
 from farspan.failpoints import Trap
+from farspan.inputs import staging
 from farspan.jobs.api import JobRequest
 from farspan.rows.api import Receipt
 from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
+from tests.support.waiting import until
 
 
 @pytest.fixture
@@ -83,6 +88,30 @@ def test_each_batch_is_saved_once_through_a_crash_at_each_step(site):
             site.wait_ready("a")
     assert {name: put(name) for name in receipts} == receipts
     assert client.holdings("d").batches == len(receipts)
+
+
+def test_a_load_counts_whole_or_not_at_all_through_a_crash_at_each_step(site, monkeypatch):
+    monkeypatch.setattr(staging, "BATCH_BYTES", 2**10)
+    client, hasty = Client(site.connect("a")), Client(Connection(site.profile("a"), retry_s=0))
+    lines = pa.table({"user": [f"user {number}" for number in range(300)], "item": [0] * 300})
+    steps = {"after_copy": 3, "after_receipt": 3, "before_commit": 1, "after_commit": 1}
+    for point, at_hit in steps.items():
+        client.rows.create_dataset(point, columns=1)
+        for node in site.nodes("a"):
+            site.arm("a", node, {f"rows.{point}": Trap("crash", at_hit=at_hit)})
+        with suppress(Unavailable):
+            hasty.ingest(point, lines, op="add", load_id="night", seal="night")
+        until(lambda: not all(site.state("a", node).pid for node in site.nodes("a")))
+        site.kill("a")
+        site.start("a")
+        site.wait_ready("a")
+
+        held = client.rows.holdings(point)
+        loaded = client.ingest(point, lines, op="add", load_id="night", seal="night")
+        assert (held.batches, len(held.seals)) in [(0, 0), (loaded.batches, 1)]
+        assert loaded.batches_found == loaded.batches or "commit" not in point
+        assert loaded.batches_found >= 3 or point == "after_copy"
+        assert (client.rows.holdings(point).batches, loaded.rows) == (loaded.batches, 300)
 
 
 @pytest.mark.parametrize("entries", [1, 2**22])  # the larger fills the socket's buffers

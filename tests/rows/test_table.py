@@ -100,12 +100,15 @@ class Run:
     def begin(self):
         pick, day = self.random.choice, self.random.choice(DAYS)
         keys, batches = pick([set(), set(HASHES[:6]), set(HASHES[3:])]), pick([1, 3])
+        name = pick([None, "a", "b", f"new{self.index}", *list(self.ledger.committed)[-1:] * 3])
+        if name in self.ledger.committed and self.random.random() < 0.8:
+            day = self.ledger.committed[name].day or day
         request = LoadRequest(
             op=pick(["replace", "replace", "add"]),
             content=f"{sum(keys) % 2**64:016x}",
             bounds=[BUCKETS * number // batches for number in range(batches + 1)],
             columns=3,
-            id=pick([None, "a", "b", f"new{self.index}", *list(self.ledger.committed)[-1:] * 3]),
+            id=name,
             day=day if self.window_days else None,
             as_of=None if self.window_days else pick([None, day]),
             any_day=pick([True, True, False]),

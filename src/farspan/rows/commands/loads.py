@@ -4,7 +4,7 @@ from datetime import date, timedelta
 
 from msgspec.structs import replace
 
-from farspan.errors import BadInput, Conflict, Unavailable
+from farspan.errors import BadInput, Conflict, NotReady
 from farspan.rows.api import BUCKETS, Load, LoadRequest, Receipt
 from farspan.rows.commands.base import Change, add_file, check_fresh, keep_newest
 from farspan.rows.commands.batches import Saved, When, enter, note_rows, seal
@@ -43,7 +43,7 @@ class BeginLoad(Change):
             load = replace(running.load, seal=request.seal or running.load.seal, index=entry.index)
             new = replace(running, load=load, any_day=request.any_day, touched_us=entry.time_us)
         elif overtaken:
-            raise Unavailable(
+            raise NotReady(
                 f"another run of load {request.id} began while this one read its files, and may "
                 "have newer ones; run this again"
             )

@@ -5,6 +5,7 @@ from datetime import date
 from farspan.rows.api import Dataset, Receipt
 from farspan.rows.batch import Batch
 from farspan.rows.commands.batches import PutBatch
+from farspan.rows.state import FOREVER_US
 from farspan.rows.storage.store import Store
 from farspan.rows.table import forgotten
 from farspan.rows.writing import archives
@@ -31,14 +32,14 @@ class Batches:
         today, _ = await intake.today.for_load(name, day)
         sifter, stored = Sifter(store, batch, day or as_of), None
         for _ in range(ATTEMPTS):
-            if receipt := await self.repeated(dataset, batch_id, batch, day, as_of, full_from):
-                return receipt
             archives_seen = await archives.bring_back(
                 store, name, {batch_id, full_from or batch_id}
             )
+            if receipt := await self.repeated(dataset, batch_id, batch, day, as_of, full_from):
+                return receipt
             bars = list((ledger := store.state.ledger(name)).bars)
             trace = forgotten.find(ledger, batch_id)
-            kept = await (sifter.kept(bars, trace.time_us) if trace else sifter.kept(bars))
+            kept = await sifter.kept(bars, trace.time_us if trace else FOREVER_US)
             if kept is not stored:
                 sent_digest = await intake.digest_of(batch) if kept.erased_rows else None
                 saved, stored = await intake.save(kept), kept
@@ -80,4 +81,4 @@ class Batches:
         if not (receipt := ledger.receipts.get(batch_id)):
             return None
         digest = await self._intake.take_again(receipt, batch, day or as_of)
-        return ledger.receipt_for(batch_id, digest, day, full_from) or receipt
+        return ledger.receipt_for(batch_id, digest, day, full_from)

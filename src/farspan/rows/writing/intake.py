@@ -49,8 +49,8 @@ class Sifter:
 
     async def kept(self, bars: list[Bar], before_us: int = FOREVER_US) -> Kept:
         """As of a stamp. It is the same object as last time, unless other keys are left out."""
-        if bars := [bar for bar in bars if bar.time_us < before_us]:
-            await self._io(self._sift, bars)
+        if bars:
+            await self._io(self._sift, [bar for bar in bars if bar.time_us < before_us])
         return self._kept
 
     def _sift(self, bars: list[Bar]) -> None:
