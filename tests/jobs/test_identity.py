@@ -1,6 +1,8 @@
 """A column is the same item at every site, for every loader and for every reader."""
 
 import asyncio
+from contextlib import contextmanager
+from unittest import mock
 
 import pyarrow as pa
 import pytest
@@ -109,26 +111,33 @@ async def test_a_load_does_not_go_on_in_a_later_dataset(stage, monkeypatch, step
     assert (holdings.batches, holdings.seals) == (0, [])
 
 
-@on_stage()
-async def test_a_job_waits_for_a_site_that_still_has_the_deleted_dataset(stage, monkeypatch):
+@contextmanager
+def holding_back_deletions(site):
+    """Meanwhile the site hears of deletions, and does not obey them."""
     obey, told = Tombstones._obey, asyncio.Event()
 
     async def late(tombstones, *deletion):
-        if tombstones._site.name == "c":
+        if tombstones._site.name == site:
             await told.wait()
         await obey(tombstones, *deletion)
 
+    with mock.patch.object(Tombstones, "_obey", late):
+        yield
+    told.set()
+
+
+@on_stage()
+async def test_a_job_waits_for_a_site_that_still_has_the_deleted_dataset(stage):
     await stage.jobs["a"].delete_model("m")
     await eventually(lambda: "m" not in stage.table("c").models)
-    monkeypatch.setattr(Tombstones, "_obey", late)
-    await stage.rows["a"].delete_dataset("d")
-    await stage.rows["a"].create_dataset("d", columns=COLUMNS)
-    await stage.jobs["a"].create_model(ModelSpec(name="m", dataset="d", k=2))
-    await stage.submit("j")
-    await eventually(lambda: stage.table("c").find("j"))
-    await stage.jobs["c"].why("j")
-    assert not stage.services("c").rows.store.state.pins
-    told.set()
+    with holding_back_deletions("c"):
+        await stage.rows["a"].delete_dataset("d")
+        await stage.rows["a"].create_dataset("d", columns=COLUMNS)
+        await stage.jobs["a"].create_model(ModelSpec(name="m", dataset="d", k=2))
+        await stage.submit("j")
+        await eventually(lambda: stage.table("c").find("j"))
+        await stage.jobs["c"].why("j")
+        assert not stage.services("c").rows.store.state.pins
     assert stage.manifest("a", (await stage.wait("j")).version).solution.rows == 0
 
 

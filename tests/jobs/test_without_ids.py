@@ -11,7 +11,7 @@ from farspan.jobs.api import Resume
 from farspan.rows import catalogue
 from farspan.versions.service import VersionService
 from tests.jobs.stage import SITES, on_stage
-from tests.jobs.test_identity import client, fork
+from tests.jobs.test_identity import client, fork, holding_back_deletions
 from tests.jobs.test_pasts import add_c, apart, clean_up, commit_and_close, declare, owners, run
 from tests.support.site import eventually
 
@@ -26,11 +26,15 @@ def upgrade():
 
 
 @on_stage()
-async def test_they_can_be_deleted_and_declared_again(stage, upgrade):
+async def test_they_can_be_deleted_and_declared_again_while_a_site_is_away(stage, upgrade):
+    """It goes away after it has agreed, and before it has dropped its rows."""
     await commit_and_close(stage, "j1")
     upgrade()
-    await clean_up(stage, "a")
+    with holding_back_deletions("c"):
+        await clean_up(stage, "a")
+        await stage.stop("c")
     await stage.rows["a"].create_dataset("d", columns=4)
+    await stage.start("c")
     await declare(stage, "a")
     await stage.put("b", "new")
     manifest = await stage.commit("j2")
