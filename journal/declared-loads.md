@@ -48,8 +48,11 @@ would lose the events in between. So the first to commit drops the other, which 
 
 ## Seals
 
-A label needed a list of half-done loads, handed on from load to correction. Now it counts unless an open load for it began after its last sealing.
-That is worked out from the open loads, so nothing can be left behind: when a load is replaced or dropped, its hold goes with it.
+A label needed a list of half-done loads, handed on from load to correction. Now it counts unless an open load holds it. The operator's `rows seal` ends
+a hold, and so does a load that sets all the same rows. A load that is dropped for being idle takes its label's seal with it.
+
+The first version let any commit for the label end all holds, so that a dead load could not keep a job waiting. An independent, model-run check showed the
+price: with two loaders a night, of which one died, a job that waited for their label took 20 of 120 rows. A wait is the lesser fault.
 
 ## A day outside the window
 

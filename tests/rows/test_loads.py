@@ -244,6 +244,36 @@ def test_a_label_does_not_count_while_its_correction_is_open(with_dataset):
         assert rows.sealed("d", "night").time_us == done.time_us
 
 
+def test_another_load_does_not_seal_a_label_whose_load_is_open(with_dataset):
+    @with_dataset
+    async def story(site, rows):
+        await rows.begin("d", request_for(MORE, id="web", seal="night"))
+        for _ in range(2):  # nor does its rerun
+            await run_load(rows, one("ann"), id="app", seal="night")
+            assert not rows.sealed("d", "night")
+        done = await run_load(rows, one("bo", op="add"), id="web")  # its files have changed
+        assert rows.sealed("d", "night").time_us == done.time_us
+
+
+@pytest.mark.parametrize(("batch", "full"), [(MANY, False), (one("ann"), True)])
+def test_a_load_that_sets_all_rows_of_an_open_one_ends_its_hold(with_dataset, batch, full):
+    @with_dataset
+    async def story(site, rows):
+        await rows.begin("d", request_for(MANY, seal="night"))
+        await run_load(rows, batch, id="anew", full=full, seal="night")
+        assert rows.sealed("d", "night")
+
+
+def test_a_label_stays_unsealed_once_its_idle_load_is_dropped(with_dataset):
+    @with_dataset
+    async def story(site, rows):
+        await rows.begin("d", request_for(MORE, id="web", seal="night"))
+        await run_load(rows, one("ann"), id="app", seal="night")
+        set_day(1.1)
+        await eventually(lambda: not rows.store.state.ledger("d").open_loads)
+        assert not rows.sealed("d", "night")
+
+
 def test_a_staged_batch_that_is_lost_is_asked_for_again(with_dataset):
     @with_dataset
     async def story(site, rows):

@@ -125,6 +125,7 @@ class OpenLoad(Struct):
     dated: bool = False  # its `as_of` is not past tomorrow, so later loads must not be older
     index_base: int | None = None
     staged: dict[int, Staged] = {}  # by the batch's number
+    holds_seal: bool = True  # its label does not count while it is open
 
     def missing(self) -> list[int]:
         return [number for number in range(self.load.batches) if number not in self.staged]
@@ -254,11 +255,9 @@ class Ledger(FormerLedger, Struct):
         return self.writers.get(day.toordinal() if day else 0) or Writers()
 
     def holder_of(self, label: str) -> Load | None:
-        """An open load for the label that began after it was last sealed."""
-        sealed_us, loads = self.seals.get(label, 0), self.open_loads.values()
-        return next(
-            (e.load for e in loads if e.load.seal == label and e.since_us > sealed_us), None
-        )
+        """An open load that keeps the label from counting."""
+        loads = (each.load for each in self.open_loads.values() if each.holds_seal)
+        return next((load for load in loads if load.seal == label), None)
 
     def is_sealed(self, label: str) -> bool:
         return label in self.seals and label not in self.unsealed and not self.holder_of(label)
@@ -393,6 +392,13 @@ class State(Struct):
         """Drop a load, if it is open."""
         if load := ledger.open_loads.pop(load_id, None):
             self.unstage(load, list(load.staged))
+
+    def abandon(self, ledger: Ledger, load_id: str) -> None:
+        """Drop an open load that nothing replaces. No job may take its label for complete."""
+        load = ledger.open_loads[load_id]
+        if load.holds_seal and load.load.seal:
+            ledger.seals.pop(load.load.seal, None)
+        self.abort(ledger, load_id)
 
     def check_takes(self, replay: bool) -> None:
         """Raise NotReady for new rows while lost ones, which are older, are being repeated."""

@@ -179,6 +179,8 @@ class SealLabel(Change):
             )
         if not ledger.is_sealed(self.label):
             seal(ledger, self.label, ledger.stamp(entry.time_us))
+        for each in ledger.open_loads.values():
+            each.holds_seal &= each.load.seal != self.label
         return ledger.seals[self.label]
 
 

@@ -42,13 +42,14 @@ class BeginLoad(Change):
         if running and _resumes(running.load, request):
             load = replace(running.load, seal=request.seal or running.load.seal, index=entry.index)
             new = replace(running, load=load, any_day=request.any_day, touched_us=entry.time_us)
+            new.holds_seal = True
         elif overtaken:
             raise NotReady(
                 f"another run of load {request.id} began while this one read its files, and may "
                 "have newer ones; run this again"
             )
         else:
-            new = self._new(ledger, entry, request, before)
+            new = self._new(ledger, entry, request, before, running)
         state.check_takes(request.replay)
         ledger.check_in_window(request.day, self.today[0])
         _check_may_commit(ledger, new)
@@ -63,13 +64,20 @@ class BeginLoad(Change):
             load = ledger.committed[load.id] = replace(load, index=entry.index)
             if request.correct:
                 state.abort(ledger, load.id)
-        if request.seal and not ledger.is_sealed(request.seal):
+        if request.seal and request.seal not in ledger.seals:
             seal(ledger, request.seal, ledger.stamp(entry.time_us))
         return load
 
     def _new(
-        self, ledger: Ledger, entry: Entry, request: LoadRequest, before: Load | None
+        self,
+        ledger: Ledger,
+        entry: Entry,
+        request: LoadRequest,
+        before: Load | None,
+        running: OpenLoad | None,
     ) -> OpenLoad:
+        """It stands for the label of the load whose place it takes, unless it names one."""
+        replaced = running.load if running else before
         bounds = [0, *request.bounds[1:-1], BUCKETS]
         load = Load(
             id=request.id or f"load-{self.ticket}",
@@ -81,7 +89,7 @@ class BeginLoad(Change):
             day=request.day,
             as_of=request.as_of,
             full=request.full,
-            seal=request.seal or (before.seal if before else None),
+            seal=request.seal or (replaced.seal if replaced else None),
             corrects=before is not None,
             bounds=bounds,
             batches=len(bounds) - 1,
@@ -98,7 +106,7 @@ class BeginLoad(Change):
         loads[new.load.id] = new
         note_rerun(ledger, self.request.id, new.load.id)
         if len(loads) > MAX_OPEN_LOADS:
-            state.abort(ledger, min(loads, key=lambda name: loads[name].touched_us))
+            state.abandon(ledger, min(loads, key=lambda name: loads[name].touched_us))
 
 
 class StageBatch(Change):
@@ -205,6 +213,8 @@ class CommitLoad(Change):
             ledger.newest_export = max(load.as_of, ledger.newest_export or load.as_of)
         if running.index_base is not None:
             ledger.index_bases = sorted({*ledger.index_bases, running.index_base})
+        for other in ledger.open_loads.values():
+            other.holds_seal &= not _makes_up_for(running, other)
         if load.seal:
             seal(ledger, load.seal, load.time_us)
 
@@ -216,7 +226,7 @@ class DropIdleLoads(Change):
         for ledger in state.ledgers.values():
             for name, load in list(ledger.open_loads.items()):
                 if load.touched_us + self.idle_us <= entry.time_us:
-                    state.abort(ledger, name)
+                    state.abandon(ledger, name)
 
 
 class SetReplaying(Change):
@@ -232,7 +242,7 @@ def for_restore(state: State) -> None:
     """Stop the loaders that outlive a restore, and take only loads that repeat lost ones."""
     for ledger in state.ledgers.values():
         for name in list(ledger.open_loads):
-            state.abort(ledger, name)
+            state.abandon(ledger, name)
     state.replaying = True
 
 
@@ -283,6 +293,13 @@ def _running(ledger: Ledger, request: LoadRequest) -> OpenLoad | None:
         return ledger.open_loads.get(request.id)
     unnamed = (each for each in ledger.open_loads.values() if not each.named)
     return next((each for each in unnamed if _resumes(each.load, request)), None)
+
+
+def _makes_up_for(done: OpenLoad, other: OpenLoad) -> bool:
+    """Whether a load that commits has set every row that an open one would."""
+    load, its = done.load, other.load
+    same = (load.op, its.op, its.content) == ("replace", "replace", load.content)
+    return load.day == its.day and (same or (load.full and other.since_us <= done.since_us))
 
 
 def _takes_back(before: Load | None) -> bool:

@@ -10,6 +10,7 @@ from farspan.rows.storage.store import Store
 from farspan.rows.table import forgotten
 from farspan.rows.writing import archives
 from farspan.rows.writing.intake import ATTEMPTS, Intake, Sifter, crowded
+from farspan.sitelog.clock import DATING_US
 
 
 class Batches:
@@ -29,7 +30,7 @@ class Batches:
     ) -> Receipt:
         """Store and commit rows, which have been checked against the dataset."""
         store, intake, name = self._store, self._intake, dataset.name
-        today, _ = await intake.today.for_load(name, day)
+        today, _ = await intake.today.for_load(name, day, DATING_US)
         sifter, stored = Sifter(store, batch, day or as_of), None
         for _ in range(ATTEMPTS):
             archives_seen = await archives.bring_back(

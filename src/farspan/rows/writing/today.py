@@ -6,7 +6,6 @@ from datetime import date, timedelta
 from farspan.errors import BadInput, NotReady, Unavailable
 from farspan.rows.expiry import day_of
 from farspan.rows.storage.store import Store
-from farspan.sitelog.clock import DATING_US
 from farspan.transport.api import Method
 
 LARGEST_LAG_DAYS = 366  # that a site's clocks are believed to have
@@ -21,9 +20,14 @@ class Today:
         self._host = store.host
         self._host.rpc.serve(NEEDED_FROM, self._ask_other_sites)
 
-    async def for_load(self, dataset: str, day: date | None) -> tuple[date, date]:
-        """The earliest and the latest that it can be. Raises if the load's day lies ahead."""
-        now = await self._host.clock.exact(DATING_US)
+    async def for_load(
+        self, dataset: str, day: date | None, lasts_us: int = 0
+    ) -> tuple[date, date]:
+        """The earliest and the latest that it can be. Raises if the load's day lies ahead.
+
+        A reading of the site's clocks that is up to `lasts_us` old may serve.
+        """
+        now = await self._host.clock.exact(lasts_us)
         earliest, latest, site = day_of(now.least_us), day_of(now.most_us), self._host.config.site
         if day and day > latest + timedelta(1):  # it is tomorrow in some time zones
             cause = f"the load's day is {day}, but today is {latest} (UTC)"
