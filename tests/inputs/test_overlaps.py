@@ -106,6 +106,21 @@ def test_a_label_counts_only_with_all_of_its_load(site, gate, day, correction):
     assert site.client.seal_if_whole("d", "night") == site.sealed("night")
 
 
+@pytest.mark.parametrize("way_on", ["rerun", "word"])
+def test_another_load_does_not_seal_a_label_whose_load_is_open(site, gate, way_on):
+    site.declare()
+    gate.die_before(2, site.load, LINES, load_id="web", seal="night")
+    for options in 2 * [{"load_id": "app"}] + [{"op": "erase"}]:
+        lines = [("gone" if "op" in options else "app", "a", 1)]
+        assert site.load(lines, seal="night", **options).seal_held
+        assert not site.sealed("night")
+    if way_on == "word":
+        site.client.seal("d", "night")
+    lines = [("late", "a", 1)] if way_on == "word" else LINES
+    assert not site.load(lines, load_id="web" if lines is LINES else "late", seal="night").seal_held
+    site.check([*lines, ("app", "a", 1)], site.cut(site.sealed("night").time_us))
+
+
 def test_an_operator_may_seal_without_an_open_load(site, gate):
     site.declare()
     site.load(OTHER)

@@ -105,7 +105,7 @@ def load(
     from farspan.client.history import ingest_any
 
     with Steps(quiet) as steps:
-        return ingest_any(
+        loaded = ingest_any(
             connection,
             dataset,
             files,
@@ -113,6 +113,12 @@ def load(
             on_progress=lambda stage, share: steps.show(stage, share, f"{int(share * 10)}0%"),
             **options,
         )
+    if loaded.seal_held:
+        note(
+            f"jobs still wait for {options['seal']}, since another load for it is open; "
+            f"`farspan rows loads {dataset}` shows it, and `farspan rows seal` goes on without it"
+        )
+    return loaded
 
 
 def describe(loaded: "Loaded | History", full: bool) -> str:

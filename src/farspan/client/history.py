@@ -1,6 +1,7 @@
 """Loads a history into a dataset with a window, as one load for each day that its lines are of."""
 
 import mmap
+import secrets
 import tempfile
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
@@ -16,7 +17,7 @@ from msgspec import Struct, structs
 from farspan.client import loading
 from farspan.client.connection import Connection
 from farspan.client.loading import Loaded, OnProgress, Run
-from farspan.client.rows import RowsClient, new_id
+from farspan.client.rows import RowsClient
 from farspan.errors import BadInput, Conflict
 from farspan.inputs.columns import Columns
 from farspan.inputs.entries import Entries, Source, reject
@@ -37,6 +38,7 @@ class History(Struct, frozen=True):
     expired_lines: int  # left out, since their days are before the window
     columns_added: int
     readings: list[str]
+    seal_held: bool  # as in `Loaded`
 
 
 def ingest_any(
@@ -106,20 +108,24 @@ def ingest_history(
         added = max(added, loading.add_unknown_items(client, dataset, columns, staged.width))
         loads.append(loading.save(client, dataset, staged, own))
         on_progress("saving", len(loads) / len(order))
-    label.seal()
-    return History(dataset, loads, expired, added, chosen)
+    return History(dataset, loads, expired, added, chosen, seal_held=label.release())
 
 
 class _Label:
     """Keeps a history's label from counting while only some of its days are saved.
 
-    A load without rows does that. It begins before the first day changes, and commits last.
+    A load without rows does that. It begins before the first day changes, and commits last. A rerun
+    takes over the one that a dead loader has left open.
     """
 
     def __init__(self, client: RowsClient, dataset: str, columns: Columns, run: Run) -> None:
         self._client, self._dataset, self._nothing = client, dataset, Staged([], columns)
-        self._run = Run(load_id=new_id("seal"), day=run.day, seal=run.seal, replay=run.replay)
-        self._held = False
+        start, loads = f"{run.load_id or 'history'}@seal", client.loads(dataset) if run.seal else []
+        own = (each for each in loads if each.id.startswith(start) and each.seal == run.seal)
+        left = next((each for each in own if not each.committed), None)
+        load_id, day = (left.id, left.day) if left else (start + secrets.token_hex(3), run.day)
+        self._run = Run(load_id=load_id, day=day, seal=run.seal, replay=run.replay)
+        self._held = left is not None
 
     def hold_for(self, staged: Staged, run: Run) -> None:
         """Before a day is saved. One that is there already changes nothing, and needs no hold."""
@@ -129,11 +135,14 @@ class _Label:
             loading.begin(self._client, self._dataset, self._nothing, self._run)
             self._held = True
 
-    def seal(self) -> None:
+    def release(self) -> bool:
+        """Returns whether another open load still holds it."""
         if self._held:
-            loading.save(self._client, self._dataset, self._nothing, self._run)
-        elif self._run.seal:
-            self._client.seal(self._dataset, self._run.seal)
+            return loading.save(self._client, self._dataset, self._nothing, self._run).seal_held
+        label = self._run.seal
+        return label is not None and not loading.seal_unless_held(
+            self._client, self._dataset, label
+        )
 
 
 def _earlier_days(rows: RowsClient, dataset: str, load_id: str) -> dict[date, int]:

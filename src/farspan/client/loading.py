@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from farspan.client.connection import Connection
 from farspan.client.rows import RowsClient, as_day, new_id
-from farspan.errors import BadInput, Unavailable
+from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.inputs.columns import Columns
 from farspan.inputs.entries import Source
 from farspan.inputs.folders import may_have_failed
@@ -52,6 +52,7 @@ class Loaded(Struct, frozen=True):
     columns_added: int = 0
     erased_rows: int = 0  # left out, since their keys are erased
     corrected: bool = False  # it took the place of other lines of its id
+    seal_held: bool = False  # its label does not count yet, since another load for it is open
     day: date | None = None
     found: int | None = None  # of an erasure's keys, those that had rows; None if not counted
 
@@ -251,7 +252,8 @@ def save(
         if not load.committed:
             load = client.commit_load(dataset, load)
         if load.committed:
-            return _summary(dataset, staged, load, found)
+            held = run.seal is not None and not client.sealed(dataset, run.seal)
+            return replace(_summary(dataset, staged, load, found), seal_held=held)
     raise Unavailable(
         f"site {client.site} has dropped staged batches of load {load.id} {COMMIT_ATTEMPTS} times, "
         "for erasures, readmissions or lost disks; run it again, which sends only those"
@@ -352,6 +354,15 @@ def _summary(dataset: str, staged: Staged, load: Load, batches_found: int) -> Lo
     )
 
 
+def seal_unless_held(client: RowsClient, dataset: str, label: str) -> bool:
+    """False if an open load is for that label. Its commit then seals it."""
+    try:
+        client.seal_if_whole(dataset, label)
+    except Conflict:
+        return False
+    return True
+
+
 def _erase(
     client: RowsClient, dataset: str, staged: Staged, run: Run, on_progress: OnProgress
 ) -> Loaded:
@@ -361,9 +372,8 @@ def _erase(
         earlier += client.receipt(dataset, batch_id := f"{load_id}:{number}") is not None
         receipts.append(client.put(dataset, batch_id, staged.batch(number)))
         on_progress("saving", len(receipts) / len(staged))
-    if run.seal:
-        client.seal(dataset, run.seal)
+    held = run.seal is not None and not seal_unless_held(client, dataset, run.seal)
     counts = [each.found for each in receipts if each.found is not None]
     rows, found = sum(each.rows for each in receipts), sum(counts)
-    loaded = Loaded(dataset, load_id, "erase", rows, 0, len(receipts), earlier)
+    loaded = Loaded(dataset, load_id, "erase", rows, 0, len(receipts), earlier, seal_held=held)
     return replace(loaded, found=found if len(counts) == len(receipts) else None)
