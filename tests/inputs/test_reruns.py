@@ -77,10 +77,21 @@ def test_a_commit_whose_answer_is_lost_counts_once(site, monkeypatch):
     site.check(LINES)
 
 
-def test_an_addition_needs_an_id_before_its_files_are_read(site):
-    site.declare()
-    with pytest.raises(BadInput, match="an addition needs an --id"):
-        ingest(site.connection, "d", "no such file.csv", op="add")
+@pytest.mark.parametrize(
+    ("options", "cause"),
+    [
+        ({"op": "add"}, "an addition needs an --id"),
+        ({"correct": True}, "a correction needs the --id"),
+        ({"op": "append"}, "op is 'append'"),
+        ({"op": "add", "load_id": "x", "full": True}, "its op cannot be add"),
+        ({"load_id": "a b"}, "the load's id is 'a b'"),
+        ({"seal": "a b"}, "the label to seal is 'a b': a name has"),
+        ({"as_of": "monday"}, "the export's day is 'monday'"),
+    ],
+)
+def test_wrong_options_are_refused_before_a_site_or_file_is_touched(options, cause):
+    with pytest.raises(BadInput, match=cause):
+        ingest(None, "d", "no such file.csv", **options)
 
 
 def test_the_id_alone_says_whether_lines_are_new(site):

@@ -7,12 +7,13 @@ from functools import partial
 from itertools import chain
 from typing import Any, Literal, TypeAlias, get_args
 
+import msgspec
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
 from farspan.client.connection import Connection
-from farspan.client.rows import RowsClient, as_day, new_id
+from farspan.client.rows import RowsClient, as_day, random_id
 from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.inputs.columns import Columns
 from farspan.inputs.entries import Source
@@ -24,6 +25,7 @@ from farspan.inputs.sources import check_row_order, open_sources, readings
 from farspan.inputs.staging import Staged
 from farspan.rows.api import LOAD_NAME, Dataset, Load, LoadRequest
 from farspan.rows.batch import WAITING, Batch, Op
+from farspan.specs import Name, plain_words
 
 SENDERS = 6
 QUEUED_BATCHES = 1024
@@ -38,7 +40,7 @@ OnProgress: TypeAlias = Callable[[Literal["reading", "saving"], float], None]
 
 
 class Loaded(Struct, frozen=True):
-    """What the site now holds of a load. Entries are counted after summing duplicates."""
+    """What a load saved when it committed. Entries are counted after summing duplicates."""
 
     dataset: str
     load_id: str
@@ -78,6 +80,10 @@ class Run(Struct, frozen=True, kw_only=True):
                 raise BadInput(f"{name} is {value!r}; it must be one of {', '.join(choices)}")
         if self.load_id is not None and not re.fullmatch(LOAD_NAME, self.load_id):
             raise BadInput(f"the load's id is {self.load_id!r}; it must match {LOAD_NAME}")
+        try:
+            msgspec.convert(self.seal, Name | None)
+        except msgspec.ValidationError as error:
+            raise BadInput(f"the label to seal is {self.seal!r}: {plain_words(error)}") from None
         if self.op == "add" and not self.load_id:
             raise BadInput(
                 "an addition needs an --id, so that a rerun does not add its lines twice; "
@@ -367,7 +373,7 @@ def _erase(
     client: RowsClient, dataset: str, staged: Staged, run: Run, on_progress: OnProgress
 ) -> Loaded:
     """Each batch is an erasure of its own, since none should wait for the others."""
-    load_id, receipts, earlier = run.load_id or new_id("erase"), [], 0
+    load_id, receipts, earlier = run.load_id or random_id("erase"), [], 0
     for number in range(len(staged)):
         earlier += client.receipt(dataset, batch_id := f"{load_id}:{number}") is not None
         receipts.append(client.put(dataset, batch_id, staged.batch(number)))

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 from farspan.client.connection import HEDGED_ITEMS, Connection, url
-from farspan.errors import BadInput, Conflict, FarspanError, Forbidden, NotReady
+from farspan.errors import BadInput, Conflict, FarspanError, Forbidden, NotFound, NotReady
 from farspan.rows.api import (
     ERASE_WITHIN_S,
     MAX_ITEM_BYTES,
@@ -234,15 +234,17 @@ class RowsClient:
 
         The keys stay out of all loads until `readmit`. The receipt says how many were `found`.
         """
-        return self.put(dataset, batch_id or new_id("erase"), Batch.erasing(keys), within_s)
+        return self.put(dataset, batch_id or random_id("erase"), Batch.erasing(keys), within_s)
 
     def erase_from_all(
         self, keys: TextsLike, within_s: float = ERASE_WITHIN_S, batch_id: str | None = None
     ) -> dict[str, Receipt]:
         """Erase the keys from every dataset at this site. One that fails stops no other."""
-        texts, batch_id = Texts.of(keys), batch_id or new_id("erase")
+        texts, batch_id = Texts.of(keys), batch_id or random_id("erase")
         receipts, errors = {}, dict[str, FarspanError]()
-        for dataset in self.datasets():
+        if not (datasets := self.datasets()):
+            raise NotFound(f"site {self.site} has no dataset, so nothing was erased")
+        for dataset in datasets:
             try:
                 receipts[dataset.name] = self.erase(dataset.name, texts, within_s, batch_id)
             except FarspanError as error:
@@ -258,7 +260,7 @@ class RowsClient:
         self, dataset: str, keys: TextsLike, from_day: date | str, readmission_id: str | None = None
     ) -> Readmission:
         """Let erased keys into loads whose `day` or `as_of` is `from_day` or later."""
-        path = url("datasets", dataset, "readmissions", readmission_id or new_id("readmit"))
+        path = url("datasets", dataset, "readmissions", readmission_id or random_id("readmit"))
         query = {"from_day": as_day(from_day, "the day to readmit from")}
         return self._call("PUT", path, Readmission, body=Batch.erasing(keys).encode(), query=query)
 
@@ -347,7 +349,7 @@ class RowsClient:
         )
 
 
-def new_id(kind: str) -> str:
+def random_id(kind: str) -> str:
     """For a change whose caller gave none."""
     return f"{kind}-{secrets.token_hex(8)}"
 
