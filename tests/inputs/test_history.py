@@ -97,9 +97,10 @@ def test_a_label_does_not_count_while_only_some_days_are_saved(site, correction)
         load(site, history(LINES), on_progress=die, **night)
     with pytest.raises(Conflict, match="has not committed"):
         site.client.seal_if_whole("d", "all")
-    assert not site.sealed("all")
-    load(site, history(LINES), **night)
-    site.check(KEPT, cut := site.cut((seal := site.sealed("all")).time_us))
+    other = [("app", "a", 1, TODAY)]
+    assert load(site, history(other), **night | {"load_id": "app"}).seal_held
+    assert not site.sealed("all") and not load(site, history(LINES), **night).seal_held
+    site.check([*KEPT, ("app", "a", 1)], cut := site.cut((seal := site.sealed("all")).time_us))
     load(site, history(LINES), **night)
     assert site.sealed("all") == seal and not site.differs_from(cut)
 

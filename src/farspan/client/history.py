@@ -114,17 +114,17 @@ def ingest_history(
 class _Label:
     """Keeps a history's label from counting while only some of its days are saved.
 
-    A load without rows does that. It begins before the first day changes, and commits last. A rerun
-    takes over the one that a dead loader has left open.
+    An addition without rows does that. It begins before the first day changes, and commits last.
+    A rerun takes over the one that a dead loader has left open.
     """
 
     def __init__(self, client: RowsClient, dataset: str, columns: Columns, run: Run) -> None:
-        self._client, self._dataset, self._nothing = client, dataset, Staged([], columns)
+        self._client, self._dataset, self._nothing = client, dataset, Staged([], columns, "add")
         start, loads = f"{run.load_id or 'history'}@seal", client.loads(dataset) if run.seal else []
         own = (each for each in loads if each.id.startswith(start) and each.seal == run.seal)
         left = next((each for each in own if not each.committed), None)
         load_id, day = (left.id, left.day) if left else (start + secrets.token_hex(3), run.day)
-        self._run = Run(load_id=load_id, day=day, seal=run.seal, replay=run.replay)
+        self._run = Run(op="add", load_id=load_id, day=day, seal=run.seal, replay=run.replay)
         self._held = left is not None
 
     def hold_for(self, staged: Staged, run: Run) -> None:
