@@ -19,7 +19,7 @@ The caller declares both facts. An id says whether lines are new, and a readmiss
 [The site's side](declared-loads.md) commits a load at once, so the loader has three steps: begin, stage what is missing, and commit.
 If an erasure has dropped a staged batch meanwhile, the commit names it, and the loader sends it again, up to eight times.
 
-The body of `ingest` now has 28 lines and 2 branches. Six modules of 503 lines are gone, and `loading.py`, `staging.py` and `fingerprint.py` lost about 280 more.
+The body of `ingest` now has 28 lines and 2 branches. Six modules of 503 lines are gone, and `loading.py`, `staging.py` and `fingerprint.py` lost about 270 more.
 
 | considered | why not |
 | --- | --- |

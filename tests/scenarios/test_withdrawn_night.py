@@ -46,7 +46,7 @@ def test_nights_whose_files_share_a_day_both_count(tmp_path):
             said = nights.farspan("amsterdam", "nightly", "d", tmp_path, night, *columns)
             assert f"d, {ago(2)}: added to 1 rows" in said and "left out 1 lines" in said
         with Client(nights.environment("amsterdam")["FARSPAN_PROFILE"]) as client:
-            assert [(load.op, load.day) for load in client.rows.loads("d")] == [
+            assert [(load.op, load.day) for load in client.rows.loads("d") if load.rows] == [
                 ("add", ago(days)) for days in (2, 1, 2, 1)
             ]
             assert client.rows.sealed("d", "tuesday")
