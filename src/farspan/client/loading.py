@@ -7,13 +7,14 @@ from functools import partial
 from itertools import chain
 from typing import Any, Literal, TypeAlias, get_args
 
+import msgspec
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
 from farspan.client.connection import Connection
-from farspan.client.rows import RowsClient, as_day, new_id
-from farspan.errors import BadInput, Unavailable
+from farspan.client.rows import RowsClient, as_day, random_id
+from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.inputs.columns import Columns
 from farspan.inputs.entries import Source
 from farspan.inputs.folders import may_have_failed
@@ -24,6 +25,7 @@ from farspan.inputs.sources import check_row_order, open_sources, readings
 from farspan.inputs.staging import Staged
 from farspan.rows.api import LOAD_NAME, Dataset, Load, LoadRequest
 from farspan.rows.batch import WAITING, Batch, Op
+from farspan.specs import Name, plain_words
 
 SENDERS = 6
 QUEUED_BATCHES = 1024
@@ -38,7 +40,7 @@ OnProgress: TypeAlias = Callable[[Literal["reading", "saving"], float], None]
 
 
 class Loaded(Struct, frozen=True):
-    """What the site now holds of a load. Entries are counted after summing duplicates."""
+    """What a load saved when it committed. Entries are counted after summing duplicates."""
 
     dataset: str
     load_id: str
@@ -52,6 +54,7 @@ class Loaded(Struct, frozen=True):
     columns_added: int = 0
     erased_rows: int = 0  # left out, since their keys are erased
     corrected: bool = False  # it took the place of other lines of its id
+    seal_held: bool = False  # its label does not count yet, since another load for it is open
     day: date | None = None
     found: int | None = None  # of an erasure's keys, those that had rows; None if not counted
 
@@ -77,6 +80,10 @@ class Run(Struct, frozen=True, kw_only=True):
                 raise BadInput(f"{name} is {value!r}; it must be one of {', '.join(choices)}")
         if self.load_id is not None and not re.fullmatch(LOAD_NAME, self.load_id):
             raise BadInput(f"the load's id is {self.load_id!r}; it must match {LOAD_NAME}")
+        try:
+            msgspec.convert(self.seal, Name | None)
+        except msgspec.ValidationError as error:
+            raise BadInput(f"the label to seal is {self.seal!r}: {plain_words(error)}") from None
         if self.op == "add" and not self.load_id:
             raise BadInput(
                 "an addition needs an --id, so that a rerun does not add its lines twice; "
@@ -251,7 +258,8 @@ def save(
         if not load.committed:
             load = client.commit_load(dataset, load)
         if load.committed:
-            return _summary(dataset, staged, load, found)
+            held = run.seal is not None and not client.sealed(dataset, run.seal)
+            return replace(_summary(dataset, staged, load, found), seal_held=held)
     raise Unavailable(
         f"site {client.site} has dropped staged batches of load {load.id} {COMMIT_ATTEMPTS} times, "
         "for erasures, readmissions or lost disks; run it again, which sends only those"
@@ -352,18 +360,26 @@ def _summary(dataset: str, staged: Staged, load: Load, batches_found: int) -> Lo
     )
 
 
+def seal_unless_held(client: RowsClient, dataset: str, label: str) -> bool:
+    """False if an open load is for that label. Its commit then seals it."""
+    try:
+        client.seal_if_whole(dataset, label)
+    except Conflict:
+        return False
+    return True
+
+
 def _erase(
     client: RowsClient, dataset: str, staged: Staged, run: Run, on_progress: OnProgress
 ) -> Loaded:
     """Each batch is an erasure of its own, since none should wait for the others."""
-    load_id, receipts, earlier = run.load_id or new_id("erase"), [], 0
+    load_id, receipts, earlier = run.load_id or random_id("erase"), [], 0
     for number in range(len(staged)):
         earlier += client.receipt(dataset, batch_id := f"{load_id}:{number}") is not None
         receipts.append(client.put(dataset, batch_id, staged.batch(number)))
         on_progress("saving", len(receipts) / len(staged))
-    if run.seal:
-        client.seal(dataset, run.seal)
+    held = run.seal is not None and not seal_unless_held(client, dataset, run.seal)
     counts = [each.found for each in receipts if each.found is not None]
     rows, found = sum(each.rows for each in receipts), sum(counts)
-    loaded = Loaded(dataset, load_id, "erase", rows, 0, len(receipts), earlier)
+    loaded = Loaded(dataset, load_id, "erase", rows, 0, len(receipts), earlier, seal_held=held)
     return replace(loaded, found=found if len(counts) == len(receipts) else None)
