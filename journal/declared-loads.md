@@ -63,7 +63,25 @@ The check is at the beginning only, so that a load does not fail at midnight.
 
 ## 250,000 batches
 
-FIGURES
+The largest planned load stages about 250,000 files at a site, and all of them are in every checkpoint of its log. `python -m benchmarks.staged_load` stages
+that many batches of one row at three real nodes, kills all three at 99%, and resumes. It ran once, with the data in memory (tmpfs), on 32 cores that
+other work kept at a load of 30 to 55.
+
+| step | measured |
+| --- | --- |
+| Staging | 146 batches a second at first and 102 at the end. The longest took 3.0 s, and the leader never changed. |
+| The last checkpoint, of 245,508 files | 50.7 MB, encoded in 0.13 CPU seconds. A node writes one every 4,096 entries. |
+| Starting all nodes again | 5.4 s |
+| Beginning again | 0.10 s. It asked for just the 2,500 batches that were not staged. |
+| The commit | 2.9 s, of which about 2 s is the entry itself, on each node's event loop. Checkpoints then have about 100 MB. |
+
+The checkpoint was expected to be the problem, and was not. Two other things were.
+
+- **Passes over all files.** Each node swept its folder every second while the log moved. In a first run, staging had fallen from 153 to 107 a second by
+  50,000 files. The pause between passes now grows with the number of files, and that run's successor still had 146 there.
+- **Counting an erasure's keys.** After the commit, an erasure of ten keys took 7.6 s and did not give the count of ten, as the count has 4 s. It had prepared
+  a read of every file between the first key and the last. It now picks the files over its keys first, which took 0.27 CPU seconds on a table with 250,000
+  files, of which one was real. The whole run was not repeated after that.
 
 ## Checks
 

@@ -1,7 +1,9 @@
 """Erases keys and readmits them."""
 
 import asyncio
+from bisect import bisect_left
 from contextlib import suppress
+from copy import copy
 from datetime import date
 
 import numpy as np
@@ -13,7 +15,7 @@ from farspan.rows.api import Dataset, Readmission, Receipt
 from farspan.rows.batch import Batch
 from farspan.rows.commands.erasing import Erase, Keys, Readmit
 from farspan.rows.legacy.upgrade import id_for_repeat
-from farspan.rows.reading.shards import Shards, split, stored_bytes
+from farspan.rows.reading.shards import Shards, overlapping, split, stored_bytes
 from farspan.rows.segments import segment
 from farspan.rows.segments.records import SLOTS, longs
 from farspan.rows.segments.segment import Runs
@@ -27,6 +29,7 @@ from farspan.specs import Cut
 
 SEARCH_S = 4.0  # that an erasure waits for each of its two searches, since it can do without them
 SEARCHED_FILES = 4096  # of staged batches; if more lie near its keys, it sends them all back
+COUNT_ATTEMPTS = 4  # each after compaction has replaced a file under it
 FEW_SLOTS = 32  # in a part, for which a page of each file is less to read than all between them
 
 Hashes = NDArray[np.uint64]  # distinct and ascending
@@ -93,23 +96,36 @@ class Erasing:
 
     async def _count_rows(self, dataset: str, hashes: Hashes) -> int | None:
         """How many of these keys have rows now. None if that cannot be told in time."""
+        with suppress(Unavailable, Refused, TimeoutError):
+            async with asyncio.timeout(SEARCH_S):
+                for _ in range(COUNT_ATTEMPTS):
+                    with suppress(Unavailable):
+                        return await self._count_once(dataset, hashes)
+                    await self._host.log.sync()
+        return None
+
+    async def _count_once(self, dataset: str, hashes: Hashes) -> int:
+        """It looks through all files only once, since a site may have very many."""
         state, now = self._store.state, Cut(dataset, 0, FOREVER_US, 0)
-        files = retention.segments_of(state.ledger(dataset), now)
-        slots = (hashes >> np.uint64(32)).astype(np.int64)
+        ledger, slots = state.ledger(dataset), np.unique(hashes >> np.uint64(32)).tolist()
+        full_loads, retired = list(ledger.full_loads), list(ledger.retired)
+        files = {
+            file: copy(part)
+            for file, part in retention.segments_of(ledger, now).items()
+            if bisect_left(slots, part.start) < bisect_left(slots, part.stop)
+        }
 
         def count(runs: Runs) -> int:
             return sum(len(part.starts) for part in segment.rows_at(runs, FOREVER_US, only=hashes))
 
-        async def read(own: list[int]) -> int:
-            few = own if len(own) <= FEW_SLOTS else None
-            return await self._shards.read(now, own[0], own[-1] + 1, count, few)
-
-        parts = split(0, SLOTS, stored_bytes(state, files, 0, SLOTS), self._shards.part_bytes)
-        near = (slots[slice(*slots.searchsorted(part))] for part in parts) if files else ()
-        with suppress(Unavailable, Refused, TimeoutError):
-            async with asyncio.timeout(SEARCH_S):
-                return sum([await read(np.unique(own).tolist()) for own in near if len(own)])
-        return None
+        found, size_bytes = 0, stored_bytes(state, files, 0, SLOTS)
+        for start, stop in split(0, SLOTS, size_bytes, self._shards.part_bytes):
+            own = slots[bisect_left(slots, start) : bisect_left(slots, stop)]
+            if own and (near := overlapping(files, own[0], own[-1] + 1)):
+                few = own if len(own) <= FEW_SLOTS else None
+                reading = near, own[0], own[-1] + 1, count, full_loads, few
+                found += await self._shards.process(*reading, retired=retired)
+        return found
 
     async def _staged_with(self, dataset: str, keys: Keys, hashes: Hashes) -> tuple[int, list[str]]:
         """The files that have any of the keys, among those that were staged up to some entry.
