@@ -84,7 +84,6 @@ class Run(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     warm: bool = False
     private: bool = False
     crossing: float = 1.0  # as in `Estimate`
-    refined: float = 1.0
     rounds: int
     local_passes: int = 2  # 3 from about 750,000 equally popular items at k = 200
     bits_per_entry: float
@@ -106,7 +105,7 @@ TARGET = Run(
 )
 PRIVATE_TARGET = replace(TARGET, name="private target", private=True, bits_per_entry=25.8)
 NIGHT_TARGET = replace(
-    PRIVATE_TARGET, name="private night", warm=True, refined=1 / 3, rounds=2, bits_per_entry=1.4
+    PRIVATE_TARGET, name="private night", warm=True, rounds=0, bits_per_entry=1.4
 )
 # As `fit.py` measured on long rows with slowly fading factors, at k = 50.
 FLAT_TARGET = replace(TARGET, name="flat target", rounds=7, bits_per_entry=85)
@@ -131,7 +130,7 @@ def model_of(run, weights, uplink=False):
         for index, (site, nodes) in enumerate(zip(sites, run.nodes, strict=True))
     }
     sent_bytes = int(run.bits_per_entry * (len(sites) - 1) * run.columns * run.k / 8)
-    expected = Estimate(sent_bytes, run.rounds, run.warm, run.private, run.crossing, run.refined)
+    expected = Estimate(sent_bytes, run.rounds, run.warm, run.private, run.crossing)
     job = run.columns, run.k, SolverSettings()
     return CostModel(capacities, *job, expected, weights, run.local_passes)
 

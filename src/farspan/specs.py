@@ -189,6 +189,15 @@ class Forecast(Struct, frozen=True):
         )
 
 
+class Lookout(Struct, frozen=True):
+    """What lay outside a private job's directions when it last searched for trends."""
+
+    long: float  # the length from which a row counts as long
+    unit: float  # of length
+    strip_width: int  # which the probes follow
+    squares: bytes  # float32: the mean Gram matrices of usual and of long rows on the probes
+
+
 class Outside(Struct, frozen=True):
     """The largest variances outside a job's components, over that of the last one."""
 
@@ -219,14 +228,16 @@ class Solution(Struct, frozen=True, kw_only=True):
     # Without noise, float32 P'[C P, W] for SKETCH_PROBES fixed random directions P. C is the
     # covariance over the total variance.
     sketch: bytes | None = None
-    # Under noise, how far the sites' own sums fall short of the mean. The next night compares it.
+    # These three are only set in private versions from before row bounds.
     shortfall: float | None = None
-    count_variance: float | None = None  # of the nights' average counts, if the version has them
-    outside: Outside | None = None  # under noise, that of the last job that searched well
+    count_variance: float | None = None
+    outside: Outside | None = None
     spare_variances: list[float] | None = None  # under noise, along the version's first spares
     # The most that the variance along the components may have risen, over the parent's first.
     most_drift: float | None = None
     privacy: Privacy | None = None  # None if all sites were open, and in earlier releases
+    lookout: Lookout | None = None
+    loud: bool = False  # whether noise drowned most items, which its nights then assume too
 
     @property
     def row_bound(self) -> float | None:

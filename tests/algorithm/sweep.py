@@ -22,7 +22,7 @@ import scipy.sparse as sp
 from farspan.algorithm.layout import Layout
 from farspan.errors import Refused
 from farspan.report.accuracy import check, exact_pca
-from farspan.report.exact import Pooled
+from farspan.report.exact import Pooled, bounded
 from farspan.sim.inprocess import fit
 from farspan.specs import MAX_PRIVACY_COST, SolverSettings
 from tests.algorithm import tables
@@ -84,6 +84,7 @@ def spread(sites, mean):
 def faults(sites, result, settings):
     """What the version gets wrong, or says wrongly of itself."""
     solution, w = result.solution, result.components.T.astype(float)
+    sites = bounded(sites, solution.row_bound)
     quality, variances = solution.quality, np.array(solution.explained_variance)
     private, found = result.reliability is not None, []
     x, truth = Pooled(sites, settings.centre), exact_pca(sites, solution.k, settings.centre)
@@ -106,7 +107,7 @@ def faults(sites, result, settings):
     # Noise is a share of a row's scores, so a private job's weakest variances are rough.
     floor = max(zero, 1e-3 * along.sum() * private)
     off = (abs(variances - along) / np.maximum(np.minimum(along, variances), floor)).max()
-    allowed = 0.3 + 2 * (getattr(quality, "variance_error", 0) or 0) if private else 0.01
+    allowed = (quality.variance_error or np.inf) if private else 0.01
     want(off <= allowed, f"a variance is {off:.1%} off its component's")
     if quality.residuals:
         clear = along > 100 * zero

@@ -33,7 +33,7 @@ JOBS = {
     "narrow": (split(tastes(600, 12, groups=4)), {}),
     "coded noise": (with_bots(generated(20_000, 150, 20), 4, 50, 99), PRIVATE),
     "masked": (MIDDLING, PRIVATE),
-    "averaged": (with_bots(PLAIN, 3, 50, 99), PRIVATE | {"policy": "masked"}),
+    "loud": (with_bots(PLAIN, 3, 50, 99), PRIVATE | {"policy": "masked"}),
 }
 
 

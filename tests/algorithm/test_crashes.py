@@ -11,7 +11,7 @@ from farspan.algorithm.job import Job
 from farspan.keystream import Key
 from farspan.parameters import Parameters
 from farspan.sim.inprocess import NIGHTLY_ALLOWANCE, _Source, fit
-from farspan.specs import COLD_ALLOWANCE, ModelSpec, SolverSettings, Weighting
+from farspan.specs import COLD_ALLOWANCE, Allowance, ModelSpec, SolverSettings, Weighting
 from tests.algorithm.crashes import LateLoss, LostMessages, Storm
 from tests.privacy.test_price import generated, with_bots
 
@@ -26,7 +26,7 @@ CASES = {  # rows, policy, settings, and a kind of message that shows the intend
     "narrow": (generated(3000, 24, 5, sites=3), "open", {}, "scatter"),
     "coded": (generated(40_000, 400, 20, sites=2), "private", {"rounds": 2}, "residual"),
     "masked": (MIDDLING, "private", {"rounds": 2}, "masked"),
-    "averaged": (generated(600, 2000, 20, sites=3), "private", {}, "total"),
+    "loud": (generated(600, 2000, 20, sites=3), "private", {}, "masked"),
     "mixed, with a bot": (with_bots(WIDE, 1, 40, 1e4), ["private", "open", "masked"], {}, "masked"),
 }
 
@@ -41,6 +41,7 @@ def calm(case, warm, idf):
     result = fit(matrices, K, settings, parent=parent, warm=warm, **options)
     assert idf or kind in result.mail.bytes_by_kind()
     sites = sorted({address.author for address in result.mail.payloads})
+    usual = NIGHTLY_ALLOWANCE if warm else COLD_ALLOWANCE
     jobs = {
         site: Job(
             model=ModelSpec(name="model", dataset="rows", k=K, weighting=options["weighting"]),
@@ -53,7 +54,7 @@ def calm(case, warm, idf):
             has_parent=warm,
             warm=warm,
             parent_version=int(warm),
-            allowance=NIGHTLY_ALLOWANCE if warm else COLD_ALLOWANCE,
+            allowance=Allowance(0, 0) if policy == "open" else usual,
         )
         for place, site in enumerate(sites)
     }
@@ -100,4 +101,4 @@ def test_sites_that_all_decide_get_the_coordinators_bits(kind, case):
 
 def test_parts_that_are_lost_after_the_last_sum_come_out_the_same():
     """The leader still has that sum, so nothing asks for them until the program has moved on."""
-    assert endure(LateLoss, "averaged", warm=False, crashes=2) == 1
+    assert endure(LateLoss, "loud", warm=False, crashes=2) == 1

@@ -14,7 +14,7 @@ from farspan.algorithm.job import Job, Shard
 from farspan.algorithm.solve import solve
 from farspan.keystream import Key
 from farspan.sim.inprocess import NIGHTLY_ALLOWANCE, _Source, fit
-from farspan.specs import COLD_ALLOWANCE, ModelSpec, SolverSettings
+from farspan.specs import COLD_ALLOWANCE, Allowance, ModelSpec, SolverSettings
 from tests.algorithm import crashes
 from tests.algorithm.crashes import Storm
 
@@ -101,9 +101,12 @@ def test_nights_of_changes_and_losses_have_their_twins_bits(seed, policy, tops, 
     monkeypatch.setattr(crashes, "solve", solve_with_tiles)
     monkeypatch.setattr(grid, "_cost", lambda count, *_: count != 1 + seed % 2)
     for night, top in enumerate(tops):
-        twin = fit(matrices, K, SETTINGS, policy=policy, parent=parent, warm=bool(night))
+        twin = fit(
+            matrices, K, SETTINGS, policy=policy, parent=parent, warm=bool(night), row_bound=999
+        )
+        usual = NIGHTLY_ALLOWANCE if night else COLD_ALLOWANCE
         job = Job(
-            model=ModelSpec(name="model", dataset="rows", k=K),
+            model=ModelSpec(name="model", dataset="rows", k=K, row_bound=999),
             settings=SETTINGS,
             columns=columns,
             policy=policy,
@@ -113,7 +116,7 @@ def test_nights_of_changes_and_losses_have_their_twins_bits(seed, policy, tops, 
             has_parent=bool(night),
             warm=bool(night),
             parent_version=night,
-            allowance=NIGHTLY_ALLOWANCE if night else COLD_ALLOWANCE,
+            allowance=Allowance(0, 0) if policy == "open" else usual,
         )
         jobs = {site: replace(job, secret=Key.for_rehearsal(0, site)) for site in SITES}
         sources = {site: _Source(x, parent) for site, x in zip(SITES, matrices, strict=True)}

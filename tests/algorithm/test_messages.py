@@ -19,6 +19,7 @@ from tests.transport.test_fuzz import damaged
 
 JOBS = [(700, "fast"), (700, "float32"), (700, "textbook"), (20, "fast"), (20, "fast", "masked")]
 JOBS += [(6000, "fast", "masked")]
+LOCAL_OR_FORMER = {"bound", "price", "total", "shortfall", "outside"}  # these no longer cross
 WRONG = [lambda p: b"", lambda p: p[:-1], lambda p: p + b"\0", lambda p: pack(np.zeros(3))]
 
 
@@ -36,7 +37,7 @@ def crossings(job):
 
 def test_these_jobs_send_every_kind():
     kinds = {address.kind for job in JOBS for address in crossings(job)}
-    assert kinds == set(CROSSING_KINDS) - {"bound", "price"}  # each site works those out itself
+    assert kinds == set(CROSSING_KINDS) - LOCAL_OR_FORMER
 
 
 @pytest.mark.parametrize("job", JOBS, ids=str)
@@ -66,7 +67,7 @@ def test_damaged_arrays_are_refused_or_keep_their_form_in_bounded_memory():
         for _ in range(5000):
             try:
                 arrays = Message(address, damaged(payload[:80], rng) + payload[80:]).arrays(*forms)
-                assert [len(array) for array in arrays] == [6, 700, 2, 700, 2, 700]
+                assert [len(array) for array in arrays] == [2, 700, 2, 700, 2, 700]
             except Refused:
                 refused += 1
         assert tracemalloc.get_traced_memory()[1] < 2**22

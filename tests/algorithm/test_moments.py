@@ -96,8 +96,8 @@ def test_a_tally_crosses_whole_and_small_if_it_holds_multiples(unit):
     rng, items = np.random.default_rng(0), 4096
     count = rng.integers(70_000, 70_016, items)
     total = (count + rng.integers(-8, 8, items)) * unit
-    own = Tally(count, total, rng.integers(0, 16, items) * (1.3 * 1.3))
-    payload = moments.pack_tally(own, np.arange(4), False, 1.3)
+    own = Tally(count, total, rng.integers(0, 16, items) * 1.0)
+    payload = moments.pack_tally(own, np.arange(2), False)
     found = moments.unpack_tally(Message(Address("moments", 0, 0, "a"), payload), items)[1]
     assert np.array_equal(found, own)
     assert len(payload) < 1.7 * items or unit not in (1, 0.25)

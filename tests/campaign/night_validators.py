@@ -116,14 +116,22 @@ def budget_was_used_up(facts: Facts, job: str) -> bool:
     if facts.disturbed(since_s, end_s):  # a site that lost its books has lost its renewals too
         since_s = 0.0
     shown = {c.manifest.job: c.manifest.solution.quality.exposure for c in facts.record.of(Content)}
-    windowed, paid = status.request.model == facts.setup.windowed, 0.0
+    paid = 0.0  # on both datasets, which share a ledger
     for other, plan in facts.plans.items():
         first_s, last_s = facts.job_spans[other]
-        same_rows = windowed == (facts.endings[other].request.model == facts.setup.windowed)
-        if same_rows and since_s < last_s and first_s < end_s:
+        if since_s < last_s and first_s < end_s:
             paid += shown.get(other) or plan.allowance.most
     spent, limit = map(float, stated.groups())
     return LEAST_USED_UP * limit <= spent <= 1.005 * paid  # it is stated to three digits
+
+
+def _paid_again(facts: Facts, site: str, reading: Exposure) -> bool:
+    """Whether a site has lost its renewals since its last one, and owes no more than all jobs."""
+    own = (each for each in facts.record.of(Renew) if each.site == site and not each.error)
+    renewed_s = max((each.start_s for each in own if each.end_s < reading.start_s), default=None)
+    if renewed_s is None or not facts.disturbed(renewed_s, reading.end_s, site):
+        return False
+    return reading.standings[site].spent <= sum(p.allowance.most for p in facts.plans.values())
 
 
 def exposure_is_kept(facts: Facts) -> Findings:
@@ -134,7 +142,7 @@ def exposure_is_kept(facts: Facts) -> Findings:
     readings = [each for each in facts.record.of(Exposure) if not each.error]
     for reading in readings:
         for site, standing in reading.standings.items():
-            if standing.spent > standing.limit * SLACK:
+            if standing.spent > standing.limit * SLACK and not _paid_again(facts, site, reading):
                 yield f"{site} has spent {standing.spent} of {standing.limit}"
     settled = [each for each in readings if not facts.disturbed(each.start_s, each.end_s)]
     for reading in settled:

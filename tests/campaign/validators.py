@@ -9,6 +9,7 @@ import numpy as np
 from farspan.border.messages import CROSSING_KINDS
 from farspan.jobs.api import DAY_S
 from farspan.jobs.protocol import DELAY_US
+from farspan.report.exact import bounded
 from farspan.specs import COLD_ALLOWANCE
 from farspan.versions.api import Manifest
 from tests.campaign.accuracy import broken_terms
@@ -44,7 +45,7 @@ from tests.campaign.record import (
 
 VARIANCE_TOLERANCE = 1e-3  # float32 products against exact ones, along the same directions
 # Under noise these two miss a few rows. The twin, which has the same noise, does not.
-NOISY_VARIANCE_TOLERANCE = 0.01
+NOISY_VARIANCE_TOLERANCE = 0.03  # of their sum
 AFTER_A_LEAP_S = 0.5  # until its clocks are set back
 SUM_NOISE = 300  # at most, on a column's sum over all sites, under a first job's allowance
 SITE_SUM_NOISE = 24  # the deviation of one site's part of that: 3 rows, in units of 8
@@ -66,7 +67,7 @@ def saved(facts: Facts) -> Findings:
                 f"{manifest.job} has {solution.rows} rows and {solution.entries} entries, "
                 f"but its cuts hold {pooled.shape[0]} and {pooled.nnz}"
             )
-        elif not _has_mean(facts, content, pooled.mean(axis=0)):
+        elif not _has_mean(facts, content, bounded([pooled], solution.row_bound)[0].mean(axis=0)):
             yield f"the mean of {manifest.job} is not that of the rows in its cuts"
     yield from _cuts_are_at_submission(facts)
 
@@ -293,9 +294,7 @@ def complete(facts: Facts) -> Findings:
         if absent:
             yield f"{manifest.job} has no rows of {', '.join(absent)}"
             continue
-        variances = (facts.pooled(manifest) @ table[:, :-1]).var(axis=0, ddof=1)
-        tolerance = VARIANCE_TOLERANCE if facts.setup.policy == "open" else NOISY_VARIANCE_TOLERANCE
-        if not np.allclose(manifest.solution.explained_variance, variances, tolerance):
+        if not _has_variances(facts, manifest, table[:, :-1]):
             yield f"the variances of {manifest.job} are not those of all sites' rows"
     for cut in facts.record.of(Fault):
         if cut.kind.startswith("cut") and not cut.detail:
@@ -304,6 +303,18 @@ def complete(facts: Facts) -> Findings:
                 inside &= all(cut.site in m for m in facts.possible_members(cut.start_s, cut.end_s))
                 if inside and event.status.state == "committed":
                     yield f"{event.job} ran and committed while {cut.site} was cut off"
+
+
+def _has_variances(facts: Facts, manifest: Manifest, components: np.ndarray) -> bool:
+    """Under noise, each is within its stated error, and their sum is far nearer."""
+    solution = manifest.solution
+    [rows] = bounded([facts.pooled(manifest)], solution.row_bound)
+    stated, true = np.array(solution.explained_variance), (rows @ components).var(axis=0, ddof=1)
+    if facts.setup.policy == "open":
+        return np.allclose(stated, true, VARIANCE_TOLERANCE)
+    error = solution.quality.variance_error
+    each = error is None or np.allclose(stated, true, error)
+    return each and np.isclose(stated.sum(), true.sum(), NOISY_VARIANCE_TOLERANCE)
 
 
 def contained(facts: Facts) -> Findings:

@@ -20,6 +20,7 @@ from tests.engine.test_replay import a_worker, scratch_files
 from tests.jobs.test_faults import until
 
 ROWS, COLUMNS, ALLOWANCE = 1200, 3000, Allowance(0.01, 0.01)
+ROW_BOUND = 128.0  # over any row here, since a shard with a longer one is laid out anew
 
 
 @pytest.fixture(scope="module")
@@ -31,7 +32,9 @@ def pinned():
 
 def twin_of(rows, parent):
     options = {"parent": parent, "warm": parent is not None, "allowance": ALLOWANCE}
-    return fit(rows, K, SETTINGS, policy="private", **options)._replace(mail=None)
+    return fit(rows, K, SETTINGS, policy="private", row_bound=ROW_BOUND, **options)._replace(
+        mail=None
+    )
 
 
 class Nights:
@@ -43,6 +46,7 @@ class Nights:
         self.rows = [long_rows(self.rng, ROWS, COLUMNS, top) for _ in SITES]
         self.run, self.twin = Run(federation, self.rows, K, pieces=5), None
         self.client, self.name = self.run.clients[0], self.run.name
+        self.client.jobs.set_limits(self.name, row_bound=ROW_BOUND)
 
     def load(self, keys, op="replace", **options):
         new = long_rows(self.rng, len(keys), self.rows[0].shape[1], self.top)

@@ -99,7 +99,8 @@ async def test_a_restored_site_pays_as_if_its_rows_were_a_day_ahead(stage, days,
     await declare(stage, "w", window_days=2)
     seen = Witnessed({day_of(failpoints.now_us()) - timedelta(days): 3.0}, 2, 0.0)
     await (own := budget(stage)).recover({"w": seen})
-    assert own.standing("w").spent == own.standing("d").spent == spent
+    assert own.standing("w").spent == spent
+    assert own.standing("d").spent == 3  # until a job on the window has moved on
 
 
 @on_stage()
@@ -126,5 +127,6 @@ def test_datasets_share_the_nights_so_that_a_year_of_them_fits(windows):
         bill = Bill(str(night), why, offer(ledger, LIMITS, why))
         ledger.pay(bill, b"%d" % night, bill.allowance.usual, 0, LIMITS, today if days else NO_DAY)
         borne.append((night + (days or 999), bill.allowance.usual))
-        counted = sum(amount for last, amount in borne if last >= night)
+        oldest = night if days else night - 1  # the windows' jobs come later in the night
+        counted = sum(amount for last, amount in borne if last >= oldest)
         assert ledger.spent() == pytest.approx(counted) and counted <= LIMIT

@@ -7,7 +7,7 @@ import pytest
 from scipy import stats
 
 from farspan.kernels import gaussian
-from farspan.kernels.gaussian import integer_noise, normal
+from farspan.kernels.gaussian import normal
 from farspan.keystream import Key
 
 KEY = Key.for_rehearsal(0, "a")
@@ -66,17 +66,3 @@ def test_the_bits_are_fixed():
     digest = hashlib.sha256(normal(KEY, (2**20,)).tobytes()).hexdigest()
     assert digest[:16] == "bada949ab809c18e"
     assert not np.intersect1d(normal(KEY, (999,)), normal(KEY.derive(1), (999,))).size
-
-
-def test_integer_noise_has_each_column_s_deviation_and_even_last_bits():
-    deviations = np.array([0, 3, 1e3, gaussian.MOST_DEVIATION])
-    noise = integer_noise(KEY, (2**18, 4), deviations)
-    assert noise.dtype == np.int64
-    assert np.allclose(noise.std(axis=0), deviations, rtol=0.01)
-    assert stats.chisquare(np.bincount(noise[:, 3] % 256)).pvalue > 1e-3
-
-
-@pytest.mark.parametrize("deviation", [-1.0, np.nan, 2.0**33])
-def test_a_deviation_that_the_draws_cannot_fill_is_refused(deviation):
-    with pytest.raises(ValueError, match="deviation"):
-        integer_noise(KEY, (1,), deviation)

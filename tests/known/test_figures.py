@@ -3,12 +3,10 @@
 import numpy as np
 import scipy.sparse as sp
 
-from farspan.algorithm.privacy import dose
 from tests.known.test_answers import known
-from tests.privacy.test_answers import median_cosines
-from tests.privacy.test_figures import private, thirds
+from tests.privacy.test_figures import private
 from tests.privacy.test_price import generated
-from tests.privacy.test_ratings import cosines, overrating, years
+from tests.privacy.test_ratings import cosines
 
 
 @known("the rare items that are published are those that the noise has favoured")
@@ -19,20 +17,6 @@ def test_rare_items_of_short_rows_are_rated_truly():
     fifths = [f[result.reliability[f] > 0] for f in np.array_split(np.argsort(-counts), 5)]
     rated = (f for f in fifths if len(f) >= 20)
     assert max(np.median(result.reliability[f]) - np.median(true[f]) for f in rated) < 0.15
-
-
-@known("the price shows it only once the lines are fixed, and no published item is under 0.3")
-def test_items_that_a_column_of_years_drowns_are_rated_truly():
-    sites = thirds(years(1))
-    assert overrating(sites, private(sites, 1)) < 0.15
-
-
-@known("the rare items that are published are those that the noise has favoured")
-def test_the_rarest_fifth_of_a_bulky_night_is_rated_truly(monkeypatch):
-    monkeypatch.setattr(dose, "_BULKY", 0)
-    sites = generated(40_000, 10_000, 30, sites=6)
-    true, rated = median_cosines(sites, private(sites, 8, private(sites, 8)), published=False)
-    assert rated[0] - true[0] < 0.15
 
 
 @known("a night adds one faint pass to its parent's average, and cannot hunt")

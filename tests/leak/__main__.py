@@ -25,13 +25,14 @@ import scipy.sparse as sp
 from farspan.config import EXPOSURE_LIMIT
 from farspan.errors import Refused
 from farspan.inputs.generate import Recipe, matrix
+from farspan.report.exact import bounded
 from farspan.sim.chain import Chain
 from farspan.sim.federation import Federation
 from farspan.specs import SolverSettings
 from tests.engine.harness import Run
 from tests.leak.evidence import Collection, of_model, redrawn, stack_of
 from tests.leak.marks import mark
-from tests.leak.observe import CODED_VICTIM, Watcher, check_taps, sums_sent
+from tests.leak.observe import CODED_VICTIM, Watcher, check_taps
 from tests.leak.sensing import Sensed
 from tests.leak.search import as_matrix, search, standing_out
 
@@ -39,7 +40,6 @@ SHARES = 0.30, 0.22, 0.17, 0.14, 0.10, 0.07
 REPEATS = [{"seed": 1}, {"seed": 2, "loss": 1e-4}, {"method": "float32"}, {"rounds": 20}]
 REPEATS += [{"method": "textbook", "rounds": 30}, {"k": 16}]
 REPEATS += [{"loss": 1e-3 * 1.1**step} for step in range(1, 9)]
-MOST_VALUE = 2  # times the usual one: about what a site scales a loud row down to
 PLANTED = (10, 2), (10, 50), (30, 2), (100, 1), (100, 2), (300, 2), (1000, 1), (1000, 2), (2000, 2)
 """The lengths and values of rows of random items. Each site has one more than the last."""
 
@@ -57,6 +57,7 @@ def arguments():
     parser.add_argument("--repeats", action="store_true", help="then cold jobs, to the limit")
     parser.add_argument("--planted", action="store_true", help="add unusual rows at five sites")
     parser.add_argument("--limit", type=float, default=EXPOSURE_LIMIT, help="of the exposure")
+    parser.add_argument("--epsilon", type=float, help="the sites' other limit")
     parser.add_argument("--secret", type=int, default=0, help="the seed of the sites' secrets")
     parser.add_argument("--without", type=int, nargs="+", default=[], help="hold these rows out")
     parser.add_argument("--redraw", type=float, nargs="+", default=[], metavar="EXPOSURE")
@@ -96,7 +97,10 @@ class Trial:
         self.members[0] = self.members[0][options.nights - 1 :]
         self.collection, self.last, self.sums, self.taps = Collection(), None, ([], []), 0
         self.sought, self.jobs, self.refused = None, 0, 0
-        self.chain, self.sensed = Chain(options.window or 0, options.limit), Sensed(self.victim)
+        self.chain, self.sensed = (
+            Chain(options.window or 0, options.limit, options.epsilon),
+            Sensed(),
+        )
         self.run = None if options.no_processes else self._start(stack)
 
     def _plant(self, rng):
@@ -112,6 +116,9 @@ class Trial:
     def _start(self, stack):
         options, names = self.options, [f"site{s:02}" for s in range(self.options.sites)]
         settings = {"policy": options.policy, "rehearsal_seed": options.secret, "threads": 1}
+        settings |= {"exposure_limit": options.limit} | (
+            {"epsilon": options.epsilon} if options.epsilon else {}
+        )
         folder = stack.enter_context(tempfile.TemporaryDirectory())
         federation = stack.enter_context(Federation(folder, names, wan=None, **settings))
         return Run(federation, [self.rows[own] for own in self.members], options.k)
@@ -142,17 +149,17 @@ class Trial:
         if self.run and not k:
             self._on_processes(settings, warm)
         if options.policy != "open":
-            own = watcher.sketcher
-            grams, probed = [*own.grams(result, watcher.items)], own.probed(result, watcher.items)
-            self.sensed.add(grams, probed, own.probes, own.fields)
-        self.sums[joined].append(sums_sent(result, self.victim))
+            self.sensed.add(watcher.heard)
+            self.sums[joined].append(watcher.sums())
+        [every] = bounded([self.rows], result.solution.row_bound)
+        every = every.astype(np.float32)
         for product in products:
             seen = np.concatenate(
                 self.members[1:] if product.masked else [self.members[self.victim]]
             )
             if self.sought is None:
                 self.sought = self.joining if options.joining else seen
-            rows, present = (self.rows[seen], self.rows[self.sought]), joined or not options.joining
+            rows, present = (every[seen], every[self.sought]), joined or not options.joining
             extras = options.joining > 0, bool(options.redraw)
             self.collection.add(stack_of(product, *rows, present, result.mean, *extras))
 
@@ -183,16 +190,16 @@ class Trial:
     def findings(self, result):
         """The marks of the sought rows and of the held-out ones, for each source."""
         counts, guesses = (self.rows[self.sought] != 0).sum(axis=0), []
-        if self.options.joining:  # nobody is told which items those rows have
+        if self.options.joining and self.sums[0]:  # nobody is told which items those rows have
             change = np.mean(self.sums[1], axis=0) - np.mean(self.sums[0], axis=0)
             counts, guesses = np.rint(change).clip(0), [standing_out(change)]
         guesses += search(self.collection.evidence(counts), self.options.starts)
         numbers = np.arange(len(self.held))
         found = {"messages": mark(guesses, self.rows, np.isin(numbers, self.sought), self.held)}
         if self.options.policy != "open":
-            most = MOST_VALUE * np.quantile(self.rows.data, 0.99)
-            sites = [self.rows[own].minimum(most) for own in self.members]
-            guesses = self.sensed.guesses(sites, self.options.starts)
+            guesses = self.sensed.guesses(
+                self.rows[~self.held & (self.site > 0)], self.options.starts
+            )
             found["sketches"] = mark(guesses, self.rows, ~self.held & (self.site > 0), self.held)
         if self.options.no_model:
             return found
@@ -222,6 +229,7 @@ def main():
     summary = {source: own._asdict() for source, (own, _) in found.items()}
     summary |= {"sought": len(trial.sought), "tapped": trial.taps, "jobs": trial.jobs}
     summary |= {"refused": trial.refused, "exposure": trial.chain.ledger.spent()}
+    summary |= {"epsilon": trial.chain.ledger.total().epsilon}
     print(json.dumps(summary | {"privacy_cost": result.solution.quality.privacy_cost}))
     return any(own.solo_half for own, _ in found.values())
 

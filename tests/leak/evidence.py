@@ -30,36 +30,24 @@ class Stack(NamedTuple):
 def stack_of(seen, rows, sought, present, mean, joining, redraws):
     """One product of `rows`. The `sought` ones are among those if they are `present`."""
     w, lines = seen.w, seen.lines
-    if seen.items is not None:
-        w, lines = np.zeros((2, len(mean), w.shape[1]), np.float32)
-        w[seen.items], lines[seen.items] = seen.w, seen.lines
     z = rows @ w
-    shift, gains, own = z.mean(axis=0), seen.gains, sought @ w
+    shift, gains, own = mean @ w, seen.gains, sought @ w
     if gains is None:  # in units of its rounding, on the rare items
-        shift = mean @ w
         exact = rows.T @ (z - shift) - np.outer(mean, (z - shift).sum(axis=0))
         gains = (lines * exact).sum(axis=0) / np.square(exact).sum(axis=0)
         rare = np.argsort(-mean)[: np.count_nonzero(mean > 0)][len(mean) // 10 :]
         unit = np.sqrt(np.square(lines - exact * gains)[rare].mean(axis=0)) + 1e-30
         weights = np.ones((len(z), 1), np.float32)
+        lines = lines + np.outer(mean, ((z - shift) * gains).sum(axis=0))
     else:
-        unit, weights = seen.sigma, 1 / lengths((z - shift) * gains).clip(1)
-        own = own / np.sqrt(lengths(own * gains).clip(1))
-    capped = weights * (z - shift) * gains
-    if seen.residual:
-        lines = lines + w @ ((z - shift).T @ capped)
-    lines = lines + np.outer(mean, capped.sum(axis=0)) + (rows.T @ weights) * (shift * gains)
-    clean = rows.T @ (weights * z * gains) if redraws else lines[:0]
-    if seen.items is not None:
-        for each in lines, clean:
-            each[np.setdiff1d(np.arange(len(each)), seen.items)] = 0
+        unit, weights = seen.sigma, seen.weights(rows, (z - shift) * gains)
+        own = own * np.sqrt(seen.weights(sought, own * gains))
+    crossing = 1 if seen.scales is None else np.isfinite(seen.scales)[:, None]
+    lines = (lines + (rows.T @ weights) * (shift * gains)) * crossing
+    clean = rows.T @ (weights * z * gains) * crossing if redraws else lines[:0]
     stale, shown = w[: len(w) * joining] * STALE, gains * present
     fields = stale, w * shown, lines, clean, own * shown
     return Stack(*((a / unit).astype("f4") for a in fields), np.eye(w.shape[1], dtype="f4"))
-
-
-def lengths(a):
-    return np.linalg.norm(a, axis=1, keepdims=True)
 
 
 def condensed(stacks, width):
@@ -111,10 +99,10 @@ def redrawn(clean, times, seed):
 
 def of_model(components, variances, rows):
     """A published model is a product too: each component times its variance."""
-    w, counts = components.T, (rows != 0).sum(axis=0)
-    gains = np.asarray(variances, np.float32) * np.float32(rows.shape[0])
-    gains /= np.median(abs(w * gains)[counts > 0], axis=0) + 1e-30
-    atoms = w * gains / (np.asarray(variances, np.float32) * rows.shape[0] + 1e-30)
+    real = components.any(axis=1) & (np.asarray(variances) > 0)
+    w, counts = components[real].T, (rows != 0).sum(axis=0) * components.any(axis=0)
+    gains = 1 / np.maximum(np.median(abs(w)[counts > 0], axis=0), 1e-6)
+    atoms = w * gains / (np.asarray(variances, np.float32)[real] * rows.shape[0])
     z, items = rows @ atoms, np.flatnonzero(counts)
     covariance = z.T.astype(float) @ z / len(z)
     return Evidence(items, counts[items].astype("f4"), atoms[items], (w * gains)[items], covariance)

@@ -1,9 +1,12 @@
-"""What the first site can decode of the other sites' products.
+"""What the first site can decode of the other sites' messages.
 
-A job is repeated in this process, where the product's own objects show how each message is to be
-read. The messages themselves are checked, byte for byte, against the real processes' taps.
+A job is repeated in this process, where each release is overheard as the sites round it. The
+observer learns the sum of all other sites if it is masked, and else one site's. The messages
+themselves are checked, byte for byte, against the real processes' taps.
 """
 
+import threading
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
@@ -12,18 +15,14 @@ from unittest.mock import patch
 
 import numpy as np
 
-from farspan.algorithm.moments import unpack_tally
-from farspan.algorithm.privacy import passes, price, solve
+from farspan.algorithm.privacy import bounded, gram, lookout, passes, price, release
 from farspan.border.messages import CROSSING_KINDS
-from farspan.codec import lossy
-from farspan.codec.exact import describe
 from farspan.dataflow.blocks import mixed
 from farspan.dataflow.messages import Message
 from farspan.dataflow.site import Address
+from farspan.kernels.lengths import peaks, squared_lengths
 from farspan.sim import inprocess
 from farspan.sums.coded import CodedSum
-from farspan.sums.masked import MOST_BITS, unpacked
-from tests.leak.sketches import OBSERVER, Sketcher, waiting, whole
 
 CODED_VICTIM = 3
 
@@ -37,54 +36,134 @@ class Seen(NamedTuple):
     w: np.ndarray
     lines: np.ndarray
     gains: np.ndarray | None = None  # which make the cap 1
-    sigma: float = 0  # the noise on the lines
+    sigma: float = 0  # the noise on the lines of all but popular items
     masked: bool = False  # if so, the sites are all but the observer
-    residual: bool = False  # if so, the lines lack their part within w
-    items: np.ndarray | None = None  # that crossed, if not all
+    scales: np.ndarray | None = None  # of each item's cap and noise; infinite if it did not cross
+    breadth: float = np.inf  # as in `strips.Shape`
+    least: float = 1
+
+    def weights(self, rows, scores):
+        """For how much each row counted, as a column."""
+        values = rows.data / (1 if self.scales is None else self.scales[rows.indices])
+        spread = np.sqrt(squared_lengths(rows.indptr, values) / self.breadth)
+        reach = np.maximum(spread, peaks(rows.indptr, values)).clip(self.least)
+        return (1 / (np.linalg.norm(scores, axis=1) * reach).clip(1))[:, None].astype("f4")
+
+
+class Heard:
+    """One release. With `sides`, it is about left' C right for the scatter matrix C."""
+
+    def __init__(self, kind):
+        self.kind, self.masked, self.variance, self.sides = kind, False, 0.0, None
+        self._parts, self._lock = defaultdict(float), threading.Lock()
+
+    def add(self, part, values):
+        with self._lock:
+            self._parts[part] += values
+
+    @property
+    def values(self):
+        return np.vstack([self._parts[part] for part in sorted(self._parts)])
+
+    @property
+    def matrix(self):
+        """With a line for each column of the left side, and a column for each of the right's."""
+        (left, right), values = self.sides, self.values
+        values = bounded.triangle(values) if left is right else values
+        return values[-left.shape[1] :, -right.shape[1] :]
 
 
 class Watcher:
-    """Notes each product's directions and scales, which every site knows, and the first's masks."""
+    """Also notes the directions and caps of each release, which every site knows."""
 
     def __init__(self, fit=inprocess.fit):
-        self.fit = fit
-        self.private, self.coded, self.items, self.sketcher = {}, {}, None, Sketcher()
+        self.fit, self.heard, self.coded, self._products = fit, [], {}, []
+        self._counts, self._audible, self._next = Counter(), {}, {}
+        self._wire, self._probes = release._Wire, None
 
     def run(self, *arguments, **options):
         """`inprocess.fit`'s result, and each product as it was seen."""
         with ExitStack() as stack:
-            for owner, name, spy in [
-                (solve, "select", self._on_selection),
-                (price, "reporter", self.sketcher.on_reporter),
-                (passes, "_masked", self._on_pass),
-                (passes, "_coded", self._on_pass),
-                (passes, "masked_exchange", self._on_masks),
-                (CodedSum, "residual", self._on_coded_round),
+            for owner, name, wrap, spy in [
+                (release.Outlet, "release", awaiting, self._on_release),
+                (passes, "product", awaiting, self._on_pass),
+                (gram, "ritz", awaiting, self._on_gram),
+                (price, "_residuals", awaiting, self._on_residuals),
+                (lookout.Probes, "outside", awaiting, self._on_outside),
+                (lookout.Probes, "gram", awaiting, self._on_probes),
+                (CodedSum, "residual", spying, self._on_coded_round),
             ]:
-                stack.enter_context(patch.object(owner, name, spying(getattr(owner, name), spy)))
-            for owner, name, spy in self.sketcher.waits:
-                stack.enter_context(patch.object(owner, name, waiting(getattr(owner, name), spy)))
+                stack.enter_context(patch.object(owner, name, wrap(getattr(owner, name), spy)))
+            stack.enter_context(patch.object(release, "_Wire", self._tapped))
             result = self.fit(*arguments, **options)
-        decoded = [self._decode(result, round, **each) for round, each in self.private.items()]
-        return result, [*self.coded.values(), *decoded]
+        return result, [*self.coded.values(), *(product() for product in self._products)]
 
-    def _on_selection(self, rows, job, items):
-        self.items = items
+    def sums(self):
+        """Each item's sum of positive values."""
+        return next(each for each in self.heard if each.kind == "moments").values[:, 0]
 
-    def _on_pass(self, rows, trail, plan, agreed, noise, own, answer):
-        async def note():
-            known["w"] = await whole(plan.w, rows.layout.strips)
+    async def _on_release(self, outlet, kind, sums, exposure, route, masked):
+        site, masked = outlet.site, masked and outlet.may_mask
+        if (number := self._counts[site.name]) == len(self.heard):
+            self.heard.append(Heard(kind))
+        self._counts[site.name] += 1
+        heard = self.heard[number]
+        heard.masked = masked
+        if is_observer(site) and (note := self._next.pop(kind.replace("masked", "residual"), None)):
+            note(heard, sums)
+        audible = not is_observer(site) if masked else is_victim(site)
+        self._audible[site.name] = heard if audible else None
+        for strip in range(len(route.split.owners)) if audible and route and route.forecast else ():
+            heard.add(strip, (await route.forecast.part(strip))())
 
-        if rows.site.name == OBSERVER:
-            known = self.private.setdefault(plan.number, {})
-            gains = rows.columns.scale**2 / (np.sqrt(plan.values / rows.columns.rows) * agreed.caps)
-            known.update(rows=rows, plan=plan, gains=gains.astype(np.float32))
-            known["errors"] = partial(passes.coding_errors, rows, plan, agreed, noise)
-            rows.site.spawn(note())
+    def _tapped(self, outlet, *fields):
+        heard, real = self._audible[outlet.site.name], self._wire
 
-    def _on_masks(self, site, kinds, round, split, own, masks, grid, answer):
-        if site.name == OBSERVER:
-            self.private[round].update(masks=masks, grid=grid)
+        class Tapped(real):
+            def encode(self, part, noised, bits):
+                heard.add(part, np.rint(noised / self.steps(part)) * self.steps(part))
+                return real.encode(self, part, noised, bits)
+
+        wire = (Tapped if heard else real)(outlet, *fields)
+        if heard:
+            heard.variance += wire.noise**2
+        return wire
+
+    async def _on_pass(self, strips, frame, dose):
+        def product(heard, cap):
+            lines, shape, scale = np.zeros_like(w), strips.shape, strips.scale
+            lines[np.isfinite(strips.scales)] = heard.values / cap
+            gains = (scale * scale / np.sqrt(frame.values / strips.n) / cap).astype("f4")
+            sizes = strips.scales, shape.breadth, shape.least / scale
+            return Seen(w, lines, gains, heard.variance**0.5 / cap, heard.masked, *sizes)
+
+        def note(heard, sums):
+            self._products.append(partial(product, heard, sums.line_bound))
+
+        if is_observer(strips.site):
+            w, self._next["residual"] = await by_item(strips, frame.w), note
+
+    def _expect(self, kind, left, right):
+        self._next[kind] = lambda heard, _: setattr(heard, "sides", (left, right))
+
+    async def _on_gram(self, strips, frame, *_):
+        if is_observer(strips.site):
+            w = await by_item(strips, frame.w) * np.sqrt(frame.values).astype("f4")
+            self._expect("gram", w, w)
+
+    async def _on_outside(self, probes, frame):
+        if is_observer((strips := probes._strips).site):
+            signs, w = await by_item(strips, probes.w), await by_item(strips, frame.w)
+            self._probes = signs - w @ (w.T @ signs)
+
+    async def _on_probes(self, probes, *_):
+        if is_observer((strips := probes._strips).site):
+            w = await by_item(strips, probes.w) if self._probes is None else self._probes
+            self._expect("variance", w, w)
+
+    async def _on_residuals(self, strips, outside, frame, *_):
+        if is_observer(strips.site):
+            self._expect("variance", self._probes, await by_item(strips, frame.w))
 
     def _on_coded_round(self, sums, before, request, finish):
         site, strips = sums._site, len(sums._split.owners)
@@ -98,35 +177,32 @@ class Watcher:
             return partial(sums._code.decode, message, forecast.width)
 
         async def note():
-            lines = await whole(forecast, strips) + await whole(
-                forecast._replace(part=news), strips
-            )
+            lines = await whole(forecast, strips)
+            lines += await whole(forecast._replace(part=news), strips)
             w = await whole(mixed(request.basis, request.expected), strips)
             self.coded[request.round] = Seen(w, lines)
 
-        if site.name == site.sites[min(CODED_VICTIM, len(site.sites) - 1)]:
+        if is_victim(site):
             site.spawn(note())
 
-    def _decode(self, result, round, rows, plan, w, gains, errors, masks=None, grid=None):
-        """The others' masks cancel, but for those that they share with the observer."""
-        others, width = rows.site.sites[1:], plan.w.width
-        self.sketcher.read_caps(result, round, rows.site.sites, w, self.items)
 
-        def sent(kind, strip, author):
-            address = Address(kind, round, strip, author)
-            return Message(address, result.mail.payloads[address])
+def is_observer(site):
+    return site.name == site.sites[0]
 
-        def of_strip(strip):
-            if masks is None:
-                message = sent("residual", strip, others[min(CODED_VICTIM, len(others)) - 1])
-                return lossy.decode(message.payload, errors(strip), width)
-            steps, bits = grid(strip)
-            total = sum(unpacked(sent("masked", strip, other), bits, width) for other in others)
-            spare = (MOST_BITS - bits).astype(np.int16)[:, None]
-            return (masks.cover(strip, total).view(np.int16) << spare >> spare) * steps[:, None]
 
-        lines = np.vstack([of_strip(strip) for strip in range(rows.layout.strips)]).astype("f4")
-        return Seen(w, lines, gains, plan.sigma, masks is not None, plan.residual, self.items)
+def is_victim(site):
+    return site.name == site.sites[min(CODED_VICTIM, len(site.sites) - 1)]
+
+
+async def whole(block, strips):
+    return np.vstack([(await block.part(strip))() for strip in range(strips)]).astype(np.float32)
+
+
+async def by_item(strips, block):
+    """With zeros for the items that do not cross."""
+    lines = np.zeros((len(strips.scales), block.width), np.float32)
+    lines[np.isfinite(strips.scales)] = await whole(block, strips.rows.layout.strips)
+    return lines
 
 
 def spying(function, spy):
@@ -137,12 +213,12 @@ def spying(function, spy):
     return wrapper
 
 
-def sums_sent(result, site):
-    """Each item's sum, as a site's moments give it."""
-    sent = result.mail.payloads.items()
-    own = sorted((a, p) for a, p in sent if (a.kind, a.author) == ("moments", f"site{site:02}"))
-    tallies = [unpack_tally(Message(a, p), describe(p)[1][1][0])[1] for a, p in own]
-    return np.concatenate([tally.total for tally in tallies])
+def awaiting(function, spy):
+    async def wrapper(*arguments):
+        await spy(*arguments)
+        return await function(*arguments)
+
+    return wrapper
 
 
 def check_taps(clients, job, result):

@@ -7,13 +7,11 @@ import numpy as np
 import pytest
 import scipy.sparse as sp
 
-from farspan.algorithm.moments import unpack_tally
-from farspan.dataflow.messages import Message
-from farspan.dataflow.site import Address
 from farspan.sim.inprocess import fit
 from farspan.specs import Allowance, SolverSettings
 from tests.leak.observe import Watcher
-from tests.privacy.test_price import ANY_COST, generated
+from tests.leak.rows import ANY_COST, generated
+from tests.leak.sensing import patterns
 
 VICTIM, ITEMS, OWN = 2, 600, 12
 USUAL = generated(24_000, ITEMS, 8, sites=3, values="binary")
@@ -36,32 +34,24 @@ def picked(first, stop, seed=0):
 
 
 def heard(sites, k, settings=ANY_COST, **options):
-    """The job's result, and what each of the victim's fields says: item by item, or of pairs."""
-    watcher = Watcher()
-    result, _ = watcher.run(
-        [sp.csr_array(x) for x in sites], k, settings, policy="private", **options
-    )
-    own, said = watcher.sketcher, {}
-    for round, (w, values, _) in enumerate([*own.grams(result, watcher.items)]):
-        said["gram", round] = w @ values[VICTIM] @ w.T
-    own.probed(result, watcher.items)
-    for name, (w, values, linear) in own.fields:
-        round = sum(other == name for other, _ in said)
-        said[name, round] = (w if linear else np.square(w)) @ values[VICTIM]
-    return result, said
+    """The job's result, and what each small sum says of the items."""
+    watcher, sites = Watcher(), [sp.csr_array(x) for x in sites]
+    result, _ = watcher.run(sites, k, settings, policy="private", **options)
+    sums = enumerate(each for each in watcher.heard if each.sides)
+    return result, {
+        (number, each.kind): each.sides[0][:ITEMS] @ each.matrix @ each.sides[1][:ITEMS].T
+        for number, each in sums
+    }
 
 
 def most_found(said, items, among):
-    """The most of a row's items that any field puts first, `among` some."""
-    found = 0
+    """The most of a row's items that any sum puts first, `among` some."""
+    found, each = 0, np.eye(len(among))
     for values in said.values():
-        if values.ndim == 2:
-            pairs = values[np.ix_(among, among)]
-            candidates = pairs.diagonal(), *abs(np.linalg.eigh(pairs)[1][:, -2:].T)
-        else:
-            candidates = values[among], -values[among]
-        for each in candidates:
-            found = max(found, np.isin(among[np.argsort(-each)[: len(items)]], items).sum())
+        pairs = values[np.ix_(among, among)]
+        for pattern in patterns(each, pairs + pairs.T, each):
+            for signed in pattern, -pattern:
+                found = max(found, np.isin(among[np.argsort(-signed)[: len(items)]], items).sum())
     return found
 
 
@@ -87,22 +77,6 @@ def test_a_row_alone_in_its_items_among_thousands(centre):
     assert_hidden(heard(sites, 80, settings)[1], items)
 
 
-def test_a_long_row_alone_in_its_items_among_other_long_rows():
-    """The site's own long rows raise its cap, but lie in other directions."""
-    row = row_of(BY_POPULARITY[:120:2], width=2 * ITEMS)
-    own = sp.vstack([widened(USUAL[VICTIM], ITEMS), row])
-    sites, watcher = (
-        [sp.csr_array(x) for x in (*(widened(x, after=ITEMS) for x in USUAL[:2]), own)],
-        Watcher(),
-    )
-    result, _ = watcher.run(sites, 100, ANY_COST, policy="private")
-    *_, (w, values, deviations) = watcher.sketcher.grams(result, watcher.items)
-    scores, z = own @ w - result.mean @ w, (row @ w)[0]
-    crowd, part = scores[:-1].T @ scores[:-1], np.outer(z, z) / deviations[VICTIM]
-    shown = ((values[VICTIM] - crowd) / deviations[VICTIM] * part).sum() / np.linalg.norm(part)
-    assert shown < np.sqrt(len(z))  # from where the noise's own eigenvalues no longer hide it
-
-
 @pytest.mark.parametrize("others", [30, 1000])
 def test_two_jobs_around_an_erasure(others):
     items, rest = picked(20, 70), USUAL[VICTIM][:others]
@@ -125,31 +99,40 @@ def test_many_cheap_jobs_do_not_add_up_to_a_row(warm):
     assert_hidden(added, items, among)
 
 
-def with_heavy_row(values):
-    """It has most items once, and four that are its own with those values."""
-    row = widened(row_of(np.arange(0, ITEMS)), after=4) + row_of(
-        ITEMS + np.arange(4), values, ITEMS + 4
-    )
-    sites = [widened(x, after=4) for x in USUAL]
-    return [sp.csr_array(x) for x in (*sites[:2], sp.vstack([sites[2], row]))], row.toarray()[0]
+def with_row(row):
+    """At the victim's site, with 200 more items that no other row has."""
+    sites = [sp.csr_array(widened(x, after=200)) for x in USUAL]
+    return [*sites[:VICTIM], sp.vstack([sites[VICTIM], row], "csr")]
 
 
 @pytest.mark.parametrize("values", [[30, 35, 25, 40], [300, 350, 250, 400], [-4e5, 3e5, 2e5, 1e5]])
-def test_a_heavy_row_is_no_component_and_its_cost_is_told(values):
-    sites, row = with_heavy_row(values)
-    result = fit(sites, 16, ANY_COST, policy="private")
-    assert abs(result.components @ row).max() < 0.5 * np.linalg.norm(row)
-    assert result.solution.quality.privacy_cost > 0.02
+def test_a_heavy_row_is_no_component(values):
+    row = row_of(ITEMS + np.arange(4), values, ITEMS + 200)
+    result = fit(with_row(row), 16, ANY_COST, policy="private")
+    assert abs(row @ result.components.T).max() < 0.5 * np.linalg.norm(values)
 
 
-@pytest.mark.parametrize("value", [7, 20, 1e4])
-def test_one_large_value_does_not_show_in_its_item_s_moments(value):
-    sites, _ = with_heavy_row([value, 0, 0, 0])
-    sites = [sp.csr_array(widened(x, after=200)) for x in sites]
-    address = Address("moments", 0, 0, f"site{VICTIM:02}")
-    payload = fit(sites, 2, ANY_COST, policy="private").mail.payloads[address]
-    for field in unpack_tally(Message(address, payload), ITEMS + 204)[1]:
-        assert abs(field[ITEMS]) < 3.5 * field[ITEMS + 1 :].std()
+@pytest.mark.parametrize("value", [7, 20, 1e4, 1e12])
+def test_one_large_value_names_its_item_in_no_message(value):
+    """Its item is first by chance in one of 200 looks, and a job gives about 20."""
+    places = []
+    for secret in range(4):
+        watcher, sites = Watcher(), with_row(row_of([ITEMS], value, ITEMS + 200))
+        _, products = watcher.run(sites, 4, ANY_COST, policy="private", secret=secret)
+        looks = [watcher.sums(), *(np.square(seen.lines).sum(axis=1) for seen in products)]
+        looks += [
+            next(patterns(e.sides[0], e.matrix, e.sides[1])) for e in watcher.heard if e.sides
+        ]
+        places += [np.count_nonzero(look[ITEMS + 1 :] >= look[ITEMS]) for look in looks]
+    assert np.count_nonzero(np.array(places) == 0) <= 3
+
+
+def test_the_size_of_a_row_beyond_the_bound_does_not_show():
+    less, more = (
+        fit(with_row(row_of(np.arange(40), value, ITEMS + 200)), 8, ANY_COST, policy="private")
+        for value in (1e4, 1e8)
+    )
+    assert more.solution.total_variance == pytest.approx(less.solution.total_variance, rel=0.02)
 
 
 @pytest.mark.parametrize("value", [1, 6, 100])
@@ -166,21 +149,10 @@ def test_a_dozen_unusual_rows_do_not_stand_out_of_the_probes(value):
     rows = sp.vstack([row_of(items, value, 2 * ITEMS) for items in sets], "csr")
     own, watcher = sp.vstack([widened(USUAL[VICTIM], shift, ITEMS - shift), rows], "csr"), Watcher()
     sites = [sp.csr_array(x) for x in (*(widened(x, after=ITEMS) for x in USUAL[:2]), own)]
-    result, _ = watcher.run(sites, 32, ANY_COST, policy="private")
-    probed = watcher.sketcher.probed(result, watcher.items).values
-    lines = (watcher.sketcher.probes[:, : len(probed)] @ (probed / probed.std(axis=0))).astype(
-        float
-    )
+    watcher.run(sites, 32, ANY_COST, policy="private")
     rare = np.sort(BY_POPULARITY[300:])
-    loudest = rare[np.argsort(-np.square(lines[rare]).sum(axis=1))[:48]]
-    assert np.isin(loudest, rows.indices).sum() <= 18  # 7 by chance
-
-
-def test_a_long_row_shows_no_signs():
-    row = widened(row_of(np.arange(400), width=400), ITEMS)
-    sites = [sp.csr_array(widened(x, after=400)) for x in USUAL]
-    sites[VICTIM], watcher = sp.vstack([sites[VICTIM], row], "csr"), Watcher()
-    result, _ = watcher.run(sites, 4, ANY_COST, policy="private")
-    marks = watcher.sketcher.probed(result, watcher.items).marks[VICTIM]
-    signs = np.sign(row @ watcher.sketcher.probes)[0]
-    assert (abs(np.sign(marks) @ signs) <= 4 * np.sqrt(np.count_nonzero(marks, axis=1))).all()
+    for each in (each for each in watcher.heard if each.sides and each.kind == "variance"):
+        pattern = next(patterns(each.sides[0], each.matrix, each.sides[1]))
+        assert (
+            np.isin(rare[np.argsort(-pattern[rare])[:48]], rows.indices).sum() <= 18
+        )  # 7 by chance

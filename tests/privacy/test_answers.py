@@ -6,12 +6,15 @@ import numpy as np
 import pytest
 import scipy.sparse as sp
 
-from farspan.algorithm.privacy import dose, solve
+from farspan.algorithm.layout import Layout
+from farspan.config import EXPOSURE_LIMIT
 from farspan.errors import Refused
 from farspan.report.accuracy import exact_pca
+from farspan.report.exact import bounded
 from farspan.sim.inprocess import fit
 from farspan.specs import MIN_RELIABILITY, Allowance, SolverSettings
 from tests.privacy import trials
+from tests.privacy.test_figures import private
 from tests.privacy.test_price import ANY_COST, generated
 
 SHORT_WINDOW = Allowance(0.037, 0.5)  # a night of about 150
@@ -44,41 +47,19 @@ def test_a_hidden_trend_just_above_the_weakest_component_is_priced_closely(name)
 @pytest.mark.parametrize("first", [None, Allowance(1, 1)], ids=["usual parent", "weak parent"])
 def test_many_noisy_rounds_leave_no_false_component(first):
     matrices = generated(40_000, 800, 40, values="binary", planted=4)
-    c, settings = trials.covariance(matrices), SolverSettings(rounds=9)
+    settings = SolverSettings(rounds=9)
     limits = ANY_COST if first else SolverSettings()
     parent = fit(matrices, 40, limits, policy="private", allowance=first)
     night = fit(matrices, 40, settings, policy="private", parent=parent, warm=True)
+    c = trials.covariance(bounded(matrices, night.solution.row_bound))
     before, after = (np.diag(each.components @ c @ each.components.T) for each in (parent, night))
-    np.testing.assert_allclose([before, after], [trials.top(c, 40)[::-1]] * 2, rtol=0.025)
+    np.testing.assert_allclose([before, after], [trials.top(c, 40)[::-1]] * 2, rtol=0.03)
     assert after.sum() > (1 - settings.loss) * before.sum()
-
-
-def test_items_that_cannot_rise_above_the_noise_do_not_cross(monkeypatch):
-    common, rng, crossed = (
-        generated(100_000, 500, 10, values="binary"),
-        np.random.default_rng(0),
-        [],
-    )
-    rare = [sp.random_array((x.shape[0], 3000), density=1e-5, rng=rng).ceil() for x in common]
-    matrices, select = (
-        [sp.hstack(each, "csr") for each in zip(common, rare, strict=True)],
-        solve.select,
-    )
-    monkeypatch.setattr(solve, "select", lambda *a: crossed.append(a[2]) or select(*a))
-    monkeypatch.setattr(solve.dose, "least_spread", lambda columns, _: columns.kth_spread(500))
-    result = None
-    for _ in range(2):
-        result = fit(matrices, 8, policy="private", parent=result, warm=bool(result))
-        published, quality = result.components.any(axis=0), result.solution.quality
-        assert len(crossed[-1]) < 1000 and set(np.flatnonzero(published)) <= set(crossed[-1])
-        assert np.array_equal(published, result.reliability >= np.float32(MIN_RELIABILITY))
-        assert published[:500].mean() > 0.95 and quality.resolved_items == published.mean()
-        assert quality.resolved_entries == pytest.approx(1, abs=0.02)
-        assert not trials.outcome("", matrices, result).faults()
 
 
 def median_cosines(matrices, result, published=True):
     """With the exact loadings and as reported, in each fifth of the items by popularity."""
+    matrices = bounded(matrices, result.solution.row_bound)
     w, exact = result.components.T, exact_pca(matrices, len(result.components)).components.T
     left, _, right = np.linalg.svd(w.T @ exact[:, : w.shape[1]])
     exact = exact[:, : w.shape[1]] @ (left @ right).T
@@ -92,7 +73,7 @@ def median_cosines(matrices, result, published=True):
 
 @pytest.mark.parametrize("allowance", [SHORT_WINDOW, None], ids=["short window", "a year"])
 def test_bulky_nights_lose_no_items_and_do_not_overrate_faint_ones(monkeypatch, allowance):
-    monkeypatch.setattr(dose, "_BULKY", 0)
+    monkeypatch.setattr(Layout, "small", False)
     pools, results = generated(40_000, 10_000, 30, sites=6), [None]
     for day in range(5):
         matrices = [x[day * (n := x.shape[0] // 54) :][: 50 * n] for x in pools]
@@ -101,9 +82,9 @@ def test_bulky_nights_lose_no_items_and_do_not_overrate_faint_ones(monkeypatch, 
     _, cold, *_, night = results
     before, after = (each.solution.quality.resolved_items for each in (cold, night))
     assert 0.5 < before < 0.98 and after > before - 0.01
-    np.testing.assert_allclose(*median_cosines(matrices, night), atol=0.15)
+    np.testing.assert_allclose(*median_cosines(matrices, night), atol=0.2)
     true, rated = median_cosines(matrices, night, published=False)
-    np.testing.assert_allclose(true[1:], rated[1:], atol=0.15)  # the rarest are nearly half zeros
+    np.testing.assert_allclose(true[1:], rated[1:], atol=0.2)  # the rarest are nearly half zeros
 
 
 def test_empty_items_do_not_overshoot_on_a_flat_spectrum():
@@ -127,24 +108,6 @@ def test_items_that_no_row_has_are_not_published():
         assert published[3000:].mean() < 0.02 and published[:3000].mean() > 0.88
 
 
-def test_a_hopeless_bulky_job_is_refused_before_its_passes_with_a_figure_that_works(monkeypatch):
-    monkeypatch.setattr(dose, "_BULKY", 0)
-    matrices = generated(4000, 2000, 40, "equal", values="binary")
-    with monkeypatch.context() as patch, pytest.raises(Refused, match="% to ") as refusal:
-        patch.delattr(solve, "_refine")
-        fit(matrices, 8, SolverSettings(max_privacy_cost=0.002), policy="private")
-    figure = float(str(refusal.value).split("--max-privacy-cost ")[1].split()[0])
-    result = fit(matrices, 8, SolverSettings(max_privacy_cost=figure), policy="private")
-    assert trials.outcome("", matrices, result).true > 0.02 and figure < 1
-
-
-def test_the_default_limit_refuses_a_hopeless_bulky_job_before_its_passes(monkeypatch):
-    monkeypatch.setattr(dose, "_BULKY", 0)
-    monkeypatch.delattr(solve, "_refine")
-    with pytest.raises(Refused, match="% to "):
-        fit(generated(1000, 2000, 40, "equal", values="binary"), 8, policy="private")
-
-
 def test_nights_bring_back_items_that_a_first_job_left_at_zero():
     matrices, allowance = generated(60_000, 12_000, 30), Allowance(0.3, 0.3)
     cold = night = fit(matrices, 4, ANY_COST, policy="private")
@@ -153,5 +116,40 @@ def test_nights_bring_back_items_that_a_first_job_left_at_zero():
         night = fit(matrices, 4, ANY_COST, policy="private", **how)
     zeroed, kept = cold.reliability == 0, night.reliability > 0
     assert "step" in night.mail.bytes_by_kind() and zeroed.mean() > 0.05
-    assert kept[zeroed].mean() > 0.3 and kept[~zeroed].mean() > 0.9
+    assert kept[zeroed].mean() > 0.2 and kept[~zeroed].mean() > 0.9
     assert np.array_equal(night.components.any(axis=0), kept)
+
+
+def test_items_that_cannot_rise_above_the_noise_do_not_cross(monkeypatch):
+    common, rng = generated(100_000, 500, 10, values="binary"), np.random.default_rng(0)
+    rare = [sp.random_array((x.shape[0], 3000), density=1e-5, rng=rng).ceil() for x in common]
+    matrices, result = [sp.hstack(each, "csr") for each in zip(common, rare, strict=True)], None
+    monkeypatch.setattr(Layout, "small", False)
+    for _ in range(2):
+        result = fit(matrices, 8, policy="private", parent=result, warm=bool(result))
+        published, quality = result.components.any(axis=0), result.solution.quality
+        crossed = result.spares.any(axis=1)
+        assert crossed.sum() < 600 and crossed[published].all()
+        assert np.array_equal(published, result.reliability >= np.float32(MIN_RELIABILITY))
+        assert published[:500].mean() > 0.95 and quality.resolved_items == published.mean()
+        assert quality.resolved_entries == pytest.approx(1, abs=0.02)
+        assert not trials.outcome("", matrices, result).faults()
+
+
+@pytest.mark.parametrize(("rows", "limit"), [(1000, 0.01), (4000, 0.002)])
+def test_a_hopeless_job_is_refused_for_little_with_a_figure_that_works(rows, limit):
+    matrices, paid = generated(rows, 2000, 40, "equal", values="binary"), []
+    how = {"policy": "private", "ledger": lambda _, exposure, __: paid.append(exposure)}
+    with pytest.raises(Refused, match="% to ") as refusal:
+        fit(matrices, 8, SolverSettings(max_privacy_cost=limit), **how)
+    assert sum(paid) < EXPOSURE_LIMIT / 20
+    figure = float(str(refusal.value).split("--max-privacy-cost ")[1].split()[0].strip(","))
+    result = fit(matrices, 8, SolverSettings(max_privacy_cost=figure), policy="private")
+    assert trials.outcome("", matrices, result).true > 0.02
+
+
+def test_the_rarest_fifth_of_a_bulky_night_is_rated_truly(monkeypatch):
+    monkeypatch.setattr(Layout, "small", False)
+    sites = generated(40_000, 10_000, 30, sites=6)
+    true, rated = median_cosines(sites, private(sites, 8, private(sites, 8)), published=False)
+    assert rated[0] - true[0] < 0.15

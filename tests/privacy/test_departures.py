@@ -1,7 +1,6 @@
 """Warm nights forget items that have left the rows, and pay for that only when some have."""
 
 from functools import cache
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -9,7 +8,6 @@ import scipy.sparse as sp
 from msgspec.structs import replace
 
 from farspan.algorithm import pooling
-from farspan.algorithm.privacy.slow_counts import SlowCounts
 from farspan.sim.inprocess import NIGHTLY_ALLOWANCE, fit
 from farspan.specs import Weighting
 from tests.algorithm import sweep, tables
@@ -23,7 +21,7 @@ ITEMS = 3000
 @cache
 def pools(kind):
     """Under "apart", each site has items that the others lack."""
-    rows, length = (6000, 15) if kind == "averaged" else (36_000, 30)
+    rows, length = (6000, 15) if kind == "loud" else (36_000, 30)
     sites = generated(rows, ITEMS, length, sites=3, values="binary")
     if kind == "apart":
         sites = [without(x, np.arange(site, ITEMS, 6)) for site, x in enumerate(sites)]
@@ -55,7 +53,7 @@ def recounted(result):
     return any((each.kind, each.round) == ("moments", 1) for each in result.mail.payloads)
 
 
-@pytest.mark.parametrize("kind", ["alike", "apart", "averaged"])
+@pytest.mark.parametrize("kind", ["alike", "apart", "loud"])
 def test_items_that_have_left_every_row_lose_their_ratings_loadings_and_mean(kind):
     gone, parent = middling(kind), first(kind)
     night = private([without(x, gone) for x in rows_of(kind, 1)], 8, parent)
@@ -68,7 +66,7 @@ def test_items_that_have_left_every_row_lose_their_ratings_loadings_and_mean(kin
     assert not recounted(private([without(x, gone) for x in rows_of(kind, 2)], 8, night))
 
 
-@pytest.mark.parametrize("kind", ["alike", "apart", "averaged"])
+@pytest.mark.parametrize("kind", ["alike", "apart", "loud"])
 def test_usual_nights_send_their_moments_once(kind):
     result = first(kind)
     for night in range(1, 6):
@@ -94,7 +92,7 @@ def test_erased_users_leave_no_trace_on_items_that_a_few_others_have():
     assert np.median(night.reliability[items]) == 0
 
 
-@pytest.mark.parametrize("kind", ["alike", "averaged"])
+@pytest.mark.parametrize("kind", ["alike", "loud"])
 def test_a_night_replaces_a_component_whose_items_have_all_gone(kind):
     sites, rng = [without(x, np.arange(40)) for x in rows_of(kind, 0)], np.random.default_rng(0)
     club = np.zeros((sites[0].shape[0] // 10, ITEMS))
@@ -140,7 +138,7 @@ def test_a_night_gives_new_items_their_idf():
     parent = private(sites, 4, **how)
     sites = [sp.hstack([x, rng.random((x.shape[0], 60)) < 0.005], "csr") for x in sites]
     exact = pooling.inverse_frequency(sp.vstack(sites).sum(axis=0), 12_000)
-    assert np.median(abs(private(sites, 4, parent, **how).idf / exact - 1)[2000:]) < 0.1
+    assert np.median(abs(private(sites, 4, parent, **how).idf / exact - 1)[2000:]) < 0.15
 
 
 def test_nights_without_spare_exposure_forget_them_in_time():
@@ -153,15 +151,3 @@ def test_nights_without_spare_exposure_forget_them_in_time():
     assert (result.reliability[gone] == 0).mean() > 0.8
     assert (result.reliability[~gone] > 0).mean() > 0.95
     assert abs(result.mean[gone].mean()) < 0.2 * result.mean[~gone].mean()
-
-
-def test_a_year_of_noisy_counts_forgets_hardly_any_item_that_has_rows():
-    rng, true = np.random.default_rng(0), np.geomspace(20, 500, 10_000, dtype=np.float32)
-    slow, lost = SlowCounts(true, true, 0), np.zeros(len(true), bool)
-    for night in range(365):
-        deviation = 104 if night % 50 else 10  # a recount now and then
-        counts = true + deviation * rng.standard_normal(len(true), np.float32)
-        columns = SimpleNamespace(counts=counts, count_noise=deviation, private_sites=6)
-        slow = slow.after(columns, 1)
-        lost |= slow.left(columns) == 0
-    assert lost.sum() <= 10

@@ -1,13 +1,15 @@
-"""The passes see little of outsized rows, so the cost has all that those may hide."""
+"""The passes see little of the largest rows, so the cost has what those hide."""
 
 import numpy as np
 import pytest
 import scipy.sparse as sp
 
-from farspan.algorithm.privacy import outsized
-from tests.algorithm import sweep
+from farspan.sim.inprocess import fit
+from farspan.specs import SolverSettings, Weighting
+from tests.algorithm import sweep, tables
+from tests.privacy import trials
 from tests.privacy.test_figures import private, thirds
-from tests.privacy.test_outsized_rows import off
+from tests.privacy.test_price import generated, with_crowds
 from tests.privacy.test_trends import excess
 
 
@@ -75,25 +77,83 @@ def test_a_component_in_a_small_site_s_rows_is_priced(few):
     assert excess(sites, first) <= 0 and excess(sites, private(sites, 3, first)) <= 0
 
 
-def test_small_sites_of_usual_rows_add_nothing_to_the_cost(monkeypatch):
-    x, gains, gain = sp.vstack(with_fans(1, 0, 1, 0), "csr"), [], outsized.gain
-    monkeypatch.setattr(outsized, "gain", lambda *a: gains.append(gain(*a)) or gains[-1])
-    private([x[:260], x[260:520], x[520::2], x[521::2]], 8)
-    assert gains and not any(gains)
-
-
-def test_a_variance_has_what_sets_a_small_site_apart():
-    sites = beside_a_small_site(20, 900, 2)
-    result = private(sites, 4)
-    assert np.square(result.components[:, 600:]).sum() > 0.2
-    assert off(sp.vstack(sites), result) <= result.solution.quality.variance_error
-
-
-def test_a_lone_row_just_under_the_only_component_is_priced_under_any_noise():
-    _, (sites, *_), k, *_ = sweep.case("private", 70231)
-    assert all(excess(sites, private(sites, k, secret=secret)) <= 0 for secret in (3, 4, 7))
-
-
 @pytest.mark.parametrize("seed", [5077, 50], ids=["a dear job", "a large job and its nights"])
 def test_large_amounts_keep_the_bound(seed):
     assert [each for each in sweep.outcomes("private", seed) if "wrong" in each] == []
+
+
+def listeners(rng, count, items, tastes, length):
+    """Rows of ones, each of one taste."""
+    shares = (1 + 10 * (rng.random((tastes, items)) < 0.15)) * (np.arange(items) + 20) ** -0.7
+    shares = (length * shares / shares.sum(axis=1, keepdims=True)).astype("f4")
+    sizes = np.arange(tastes) + 6
+    chosen = rng.choice(tastes, count, p=sizes / sizes.sum())
+    return sp.csr_array(rng.random((count, items), "f4") < shares[chosen], dtype="f4")
+
+
+def test_a_trend_of_heavy_listeners_that_was_found_is_not_priced_as_missed():
+    """One user in 50 also plays two hits, about 12 times each."""
+    rng, count, fans = np.random.default_rng(3), 40_000, 800
+    x = listeners(rng, count, 400, 3, 15)
+    x.data *= rng.geometric(0.5, x.nnz)
+    hits = np.repeat(np.arange(fans), 2), np.tile([100, 200], fans)
+    x += sp.csr_array((rng.geometric(1 / 12, 2 * fans), hits), x.shape, "f4")
+    sites = [x[site::3] for site in range(3)]
+    found = trials.outcome("", sites, private(sites, 2))
+    assert "refused" not in found.faults()
+
+
+def test_small_crowds_of_long_rows_are_priced():
+    sites = with_crowds(generated(20_000, 400, 20), 4, 8, 3000, 1)
+    assert excess(sites, private(sites, 8)) <= 0
+
+
+def drawn(rng, *counts):
+    """The cases below were drawn among others, which took these choices."""
+    for count in counts:
+        rng.integers(count)
+    return rng
+
+
+def test_nights_on_unchanged_rows_beside_small_sites_hunt_no_trend():
+    rng, count = drawn(np.random.default_rng([3, 11]), 2, 2, 3, 2, 2, 3), 30_000
+    tastes = rng.choice(8, count, p=rng.dirichlet(np.full(8, 4)))
+    liked = drawn(rng, 2).integers(8, size=800) == np.arange(8)[:, None]
+    shares = (1 + 3 * liked) * (np.arange(800) + 20) ** -0.6
+    shares *= 15 / shares.sum(axis=1, keepdims=True)
+    draws, activity = rng.random((count, 800), "f4"), rng.lognormal(0, 0.4, (count, 1))
+    x = sp.csr_array(1.0 * (draws < shares.astype("f4")[tastes] * activity.astype("f4")))
+    x.data *= drawn(rng, 6).integers(1, 6, x.nnz)
+    places = rng.choice(6, count, p=[0.246] * 4 + [0.008] * 2)
+    sites, result = [x[places == site] for site in range(6)], None
+    for night in range(4):
+        result = private(sites, 8, result, secret=1)
+        assert not night or result.solution.quality.exposure < 0.1
+
+
+def with_cliques(rng, rows):
+    x = tables.ones(rng, rows, 200).toarray()
+    for _ in range(rng.integers(1, 6)):
+        users = rng.choice(rows, rng.integers(2, rows // 30), replace=False)
+        items = rng.choice(200, rng.integers(2, 25), replace=False)
+        x[users] *= rng.random() >= 0.5
+        x[np.ix_(users, items)] = 1
+    return x
+
+
+def test_a_night_of_unit_rows_on_a_plateau_keeps_its_bound():
+    rng = drawn(np.random.default_rng([29, 7]), 3, 3, 14, 6, 3, 4, 4)
+    rng.random()
+    old = with_cliques(drawn(rng, 4, 2), 40_000)
+    rng.random()
+    new = np.vstack([old, with_cliques(drawn(rng, 3, 10), 13_333)])
+    settings, result = SolverSettings(seed=29, max_privacy_cost=1), None
+    for x in old, new:
+        rng = np.random.default_rng(29)
+        places = rng.choice(3, len(x), p=rng.dirichlet(np.full(3, 0.3)))
+        sites = [sp.csr_array(x[places == site]) for site in range(3)]
+        how = {"weighting": Weighting(idf=True, row_norm="unit"), "parent": result, "warm": True}
+        result = fit(sites, 24, settings, policy="private", secret=29, **how)
+    weighted = new * result.idf
+    weighted /= np.linalg.norm(weighted, axis=1, keepdims=True)
+    assert excess([sp.csr_array(weighted)], result) <= 0

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from farspan.algorithm.privacy import solve
+from farspan.algorithm.privacy import gram
 from tests.algorithm import sweep, tables
 from tests.privacy.test_figures import private, thirds
 from tests.privacy.test_trends import excess
@@ -22,18 +22,16 @@ def test_near_ties_that_noise_has_misjudged_are_priced(name):
 
 def test_a_component_that_lies_under_a_spare_is_priced(monkeypatch):
     """As when noise has raised its value, which leaves no residual."""
-    refine, k = solve._refine, 4
+    ritz, k = gram.ritz, 4
 
     async def misjudged(*arguments):
-        state, left = await refine(*arguments)
-        ritz, order = state.ritz, np.arange(len(state.ritz.values))
+        found = await ritz(*arguments)
+        order = np.arange(len(found.values))
         order[k - 1 : k + 2] = k + 1, k - 1, k
-        values = np.maximum.accumulate(ritz.values[order][::-1])[::-1]
-        ritz = ritz._replace(values=values, mix=ritz.mix[:, order], centre=ritz.centre[order])
-        return state._replace(ritz=ritz), left
+        return found._replace(values=found.values[order], mix=found.mix[:, order])
 
     sites = thirds(tables.ones(np.random.default_rng(2), 40_000, 200, 12))
-    monkeypatch.setattr(solve, "_refine", misjudged)
+    monkeypatch.setattr(gram, "ritz", misjudged)
     assert excess(sites, private(sites, k)) <= 0
 
 

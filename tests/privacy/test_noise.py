@@ -1,46 +1,67 @@
-"""The noise is Gaussian, fresh and paid for, and the masks hide each part."""
+"""The noise is as large as was paid for, fresh and paid first, and the masks hide each part."""
 
 import numpy as np
 import pytest
-import scipy.sparse as sp
-from scipy import stats
 
-from farspan.algorithm import moments
-from farspan.algorithm.privacy import noise, passes, sizes
+from farspan.accountant import epsilon_of
+from farspan.algorithm.privacy import release
+from farspan.algorithm.privacy.release import Outlet
+from farspan.algorithm.privacy.sizes import RowSizes
 from farspan.codec.exact import pack
 from farspan.dataflow.local import LocalSite
 from farspan.dataflow.messages import Message
 from farspan.dataflow.site import Address
 from farspan.errors import Refused
-from farspan.kernels.gaussian import add_gaussian
 from farspan.keystream import Key
 from farspan.sim.inprocess import LocalSource, fit
 from farspan.specs import Allowance, SolverSettings, Weighting
-from farspan.sums.masked import Masks, packed, public_key, unpacked
-from tests.leak.observe import Watcher, spying
-from tests.privacy.test_price import ANY_COST, MIDDLING, SMALL, form, generated
+from farspan.sums.masked import Masks, public_key, unmasked
+from tests.privacy.test_price import ANY_COST, SMALL, generated
 
 ITEMS, KEY = 20_000, Key.for_rehearsal(0, "a")
+SITES = generated(3000, 400, 10)
 
 
-def test_noise_is_white_and_normal():
-    lines, deviations = np.ones((ITEMS, 6), np.float32), np.arange(1.0, 7)
-    add_gaussian(lines, KEY.integers(lines.shape, np.uint16), deviations)
-    lines = (lines - 1) / deviations
-    np.testing.assert_allclose(lines.T @ lines / ITEMS, np.eye(6), atol=0.04)
-    assert stats.kstest(lines.ravel(), "norm").pvalue > 0.01 and abs(lines).max() > 4
+@pytest.mark.parametrize(
+    "policy", [["private"] * 4, ["private"] * 2, ["open", "masked", "private", "open"]], ids=str
+)
+def test_any_one_site_faces_the_noise_that_was_paid_for(policy, monkeypatch):
+    """The first site takes its own noise out of each total that it can decode."""
+    noises, paid, encode, pay = {}, [], release._Wire.encode, LocalSource.pay
+    make = Outlet.release
 
+    async def releasing(outlet, kind, sums, exposure, route, masked):
+        exact = (await sums.part(0))() * sums.unit
+        if route and route.forecast:
+            exact -= (await route.forecast.part(0))()
+        exacts[id(sums)] = sums, exact, outlet._rounds.total()
+        return await make(outlet, kind, sums, exposure, route, masked)
 
-def test_a_lone_row_does_not_show_in_the_moments():
-    own = np.arange(ITEMS) % 10 == 0
-    rows = [sp.csr_array(5.0 * own[None]), sp.csr_array(np.ones((1, ITEMS)))]
-    mail = fit(rows, 1, ANY_COST, policy="private").mail
-    address = Address("moments", 0, 0, "site00")
-    sent = moments.unpack_tally(Message(address, mail.payloads[address]), 2**14)[1]
-    own = own[: 2**14]
-    assert np.std(sent.total - 5 * own) >= 5 * 2 * noise.LEAST_SIGMA
-    for field in sent:
-        assert own[np.argsort(-field, kind="stable")[: own.sum()]].mean() < 0.2
+    def encoding(wire, part, noised, bits):
+        sums, exact, number = exacts[id(wire.sums)]
+        if part == 0:
+            own = noises.setdefault((number, bool(wire.masks)), {})
+            own[wire.outlet.site.name] = (noised - exact) / sums.scales(0) / sums.bound
+        return encode(wire, part, noised, bits)
+
+    async def paying(source, digest, exposure, mu_squared):
+        paid.extend([mu_squared] * (source.size_bound[0] == SITES[0].shape[0]))
+        await pay(source, digest, exposure, mu_squared)
+
+    exacts = {}
+    monkeypatch.setattr(Outlet, "release", releasing)
+    monkeypatch.setattr(release._Wire, "encode", encoding)
+    monkeypatch.setattr(LocalSource, "pay", paying)
+    privacy = fit(SITES[: len(policy)], 4, ANY_COST, policy=policy).solution.privacy
+    faced = []
+    for (number, masked), each in noises.items():
+        observer = "site00" if policy[0] != "open" else "site02"
+        noise = sum(a for site, a in each.items() if site != observer) if masked else each["site01"]
+        faced.append(noise.ravel() * np.sqrt(paid[number]))
+        assert noise.size < 1000 or faced[-1].std() == pytest.approx(1, abs=0.08)
+    assert np.concatenate(faced).std() == pytest.approx(1, abs=0.02)
+    assert privacy.mu_squared == pytest.approx(sum(paid))
+    assert privacy.epsilon == epsilon_of(privacy.mu_squared, privacy.delta)
 
 
 def test_any_change_to_a_shard_changes_its_digest():
@@ -51,106 +72,105 @@ def test_any_change_to_a_shard_changes_its_digest():
         ([0, 2, 4], [1, 4, 2, 5], [1, 2, 1, 2]),
         ([0, 1, 4], [1, 5, 2, 4], [1, 2, 1, 2]),
     ]
-    found = [sizes.RowSizes.of(*map(np.array, s[:2]), np.array(s[2], float), None) for s in shards]
+    found = [RowSizes.of(*map(np.array, s[:2]), np.array(s[2], float)) for s in shards]
     assert len({own.digest.tobytes() for own in found}) == len(shards)
     np.testing.assert_allclose(np.square(found[0].lengths), 5)
 
 
-@pytest.mark.parametrize("matrices", [SMALL, MIDDLING], ids=["small", "middling"])
+@pytest.mark.parametrize("limited", [False, True], ids=["exposure", "epsilon"])
 @pytest.mark.parametrize("idf", [False, True])
-def test_each_large_message_is_paid_for_first_and_within_the_allowance(matrices, idf, monkeypatch):
-    events, store, pay = [], LocalSite.store, LocalSource.pay
+def test_each_message_is_paid_for_first_and_within_the_allowance(idf, limited, monkeypatch):
+    store, kinds = LocalSite.store, ("fill", "moments", "caps", "gram", "variance", "masked")
 
     async def storing(site, address, payload):
-        if address.kind in ("fill", "moments", "masked", "residual"):
-            events.append((site.name, address[:2]))
-            assert len({event for event in events if event[0] == site.name}) <= len(paid[site.name])
+        if site.name == "site03" and address.kind in (*kinds, "residual"):
+            sent.add(address[:2])
+            assert len(sent) <= len(paid) - limited
         await store(site, address, payload)
 
-    async def paying(source, digest, exposure):
-        own = next(name for name, rows in names.items() if rows == source.size_bound[0])
-        paid[own].append(exposure)
-        await pay(source, digest, exposure)
-
-    names = {f"site{place:02}": rows.shape[0] for place, rows in enumerate(matrices)}
     monkeypatch.setattr(LocalSite, "store", storing)
-    monkeypatch.setattr(LocalSource, "pay", paying)
     result = None
-    for allowance in Allowance(3, 4), Allowance(0.04, 0.2):
-        events, paid = [], {name: [] for name in names}
+    for usual, most in (3, 4), (0.04, 0.2):
+        sent, paid = set(), []
+        allowance = Allowance(usual, most, *([usual / 2, most / 3] if limited else []))
         options = {"weighting": Weighting(idf=idf), "allowance": allowance, "warm": bool(result)}
-        result = fit(matrices, 8, ANY_COST, policy="private", parent=result, **options)
-        for own in paid.values():
-            assert sum(own) == pytest.approx(result.solution.quality.exposure)
-            assert sum(own) <= allowance.most and max(own) <= noise.LEAST_SIGMA**-2
+        how = {"policy": "private", "parent": result, "ledger": lambda *a, to=paid: to.append(a)}
+        result = fit(SITES, 8, ANY_COST, **how, **options)
+        digests, exposures, mu_squares = zip(*paid, strict=True)
+        assert len(set(digests)) == len(paid) == len(sent) + limited
+        assert sum(exposures) == pytest.approx(result.solution.quality.exposure)
+        assert sum(exposures) <= most and max(exposures) <= 1.5**-2
+        assert not limited or sum(mu_squares) <= max(usual / 2, most / 3)
 
 
-def test_a_change_at_one_site_gives_the_others_fresh_noise():
-    first, second = (
-        fit(x, 8, ANY_COST, policy="private") for x in (SMALL, [SMALL[0][1:], *SMALL[1:]])
+def draws_of(monkeypatch, *jobs):
+    keys, normal = [], release.normal
+    monkeypatch.setattr(
+        release, "normal", lambda key, shape: keys.append(key) or normal(key, shape)
     )
-    assert len(first.paid[1].keys() & second.paid[1].keys()) == 1  # its moments are a repeat
+    results = [fit(sites, 4, settings, policy=policy) for sites, settings, policy in jobs]
+    return keys, results
 
 
-def test_a_change_of_policy_gives_fresh_noise_that_is_paid_for(monkeypatch):
-    """The same draws at two scales would cancel."""
-    matrices, draws = generated(200_000, 300, 20, "equal", values="binary", tastes=400), []
-    monkeypatch.setattr(passes, "add_gaussian", spying(add_gaussian, lambda *a: draws.append(a[1])))
+OTHERS = {
+    "a row at another site": ([SITES[0][1:], *SITES[1:]], ANY_COST, "private"),
+    "another policy": (SITES, ANY_COST, ["masked", *3 * ["private"]]),
+    "other settings": (SITES, SolverSettings(loss=0.1, max_privacy_cost=1), "private"),
+}
+
+
+@pytest.mark.parametrize("name", OTHERS)
+def test_any_change_gives_all_sites_fresh_noise_that_is_paid_for(name, monkeypatch):
+    keys, (first, second) = draws_of(monkeypatch, (SITES, ANY_COST, "private"), OTHERS[name])
+    assert len(set(keys)) == len(keys) > 100
+    assert not any(a.keys() & b.keys() for a, b in zip(first.paid, second.paid, strict=True))
+
+
+def test_a_load_that_changes_no_row_gives_fresh_noise_too(monkeypatch):
+    """Or equal messages would show that a site's rows are as they were."""
+    first = fit(SITES, 4, ANY_COST, policy="private")
+    monkeypatch.setattr(LocalSource, "snapshot", b"a later one")
+    assert not first.paid[0].keys() & fit(SITES, 4, ANY_COST, policy="private").paid[0].keys()
+
+
+def test_a_repeat_with_another_seed_tells_nothing_new():
     first, second = (
-        fit(matrices, 4, ANY_COST, policy=[own, *3 * ["private"]]) for own in ("private", "masked")
+        fit(SMALL, 8, SolverSettings(seed=seed, max_privacy_cost=1), policy="private")
+        for seed in (1, 2)
     )
-    assert (form(first), form(second)) == ("coded", "masked")
-    assert len({each.tobytes() for each in draws}) == len(draws)
-    assert len(first.paid[1].keys() & second.paid[1].keys()) == 2  # its moments and shortfall
+    assert first.mail.payloads == second.mail.payloads and first.paid == second.paid
 
 
-def test_a_gram_matrix_shows_no_more_of_a_long_row_than_a_pass_may():
-    matrices, row = generated(20_000, 2000, 20, values="binary"), np.zeros((1, 2000), np.float32)
-    row[0, np.random.default_rng(0).permutation(2000)[:300]] = 2
-    matrices[3], watcher = sp.vstack([matrices[3], row], "csr"), Watcher()
-    parent = fit(matrices, 8, ANY_COST, policy="private")
-    night, seen = watcher.run(matrices, 8, ANY_COST, policy="private", parent=parent, warm=True)
-    w, _, deviations = [*watcher.sketcher.grams(night, watcher.items)][1]
-    steps, noise = w[:, (m := seen[0].w.shape[1]) :], deviations[3, m:, m:]
-    shown = np.square(2 * steps[row[0] > 0, :, None] * (row @ steps) / noise).sum(axis=(1, 2))
-    assert np.median(shown) < seen[0].sigma ** -2
+def masks_of(secrets):
+    keys = [Key.for_rehearsal(secret, "site") for secret in secrets]
+    return [Masks(key, list(map(public_key, keys)), place) for place, key in enumerate(keys)]
 
 
-def test_a_quantile_covers_its_share_and_little_more():
-    values = np.random.default_rng(0).lognormal(0, 20, 1000)
-    found, exact = sizes.quantile(sizes.histogram(values), 0.9), np.sort(values)[899]
-    assert exact <= found < 1.1 * exact
+def total(parts, bits, width):
+    messages = [Message(Address("masked", 0, 0, "a"), pack(part)) for part in parts]
+    return unmasked(messages, bits, width)
 
 
-def test_masks_cancel_only_all_together_and_follow_every_key():
-    def masks(secrets):
-        keys = [Key.for_rehearsal(secret, "site") for secret in secrets]
-        public = list(map(public_key, keys))
-        each = (Masks(key, public, place) for place, key in enumerate(keys))
-        return np.array([own.cover(7, np.zeros(ITEMS, np.uint16)) for own in each])
-
-    first, second = masks([0, 1, 2, 3]), masks([0, 1, 2, 4])
-    assert not first.sum(axis=0, dtype=np.uint16).any()
-    for seen in first[1], first[1] + first[2], first[1] - second[1]:
-        assert np.std(seen) == pytest.approx(2**16 / 12**0.5, rel=0.02)
+def test_masks_cancel_only_all_together_and_follow_every_key_and_label():
+    bits, zeros = np.full(ITEMS, 16), np.zeros((ITEMS, 1), np.int64)
+    first, second, third = (
+        [own.derive(label).covered(7, zeros, bits) for own in masks_of(secrets)]
+        for secrets, label in (([0, 1, 2, 3], 0), ([0, 1, 2, 4], 0), ([0, 1, 2, 3], 1))
+    )
+    assert not total(first, bits, 1).any()
+    for seen in first[1:2], first[1:3], [second[0], *first[1:]], [third[0], *first[1:]]:
+        assert np.std(total(seen, bits, 1)) == pytest.approx(2**16 / 12**0.5, rel=0.02)
     with pytest.raises(Refused, match="malformed"):
         Masks(KEY, [public_key(KEY), bytes(32)], 0)
 
 
-def test_masked_values_keep_just_their_bits():
+@pytest.mark.parametrize("most", [7, 16, 23, 62])
+def test_masked_values_take_just_their_bits_and_add_up(most):
     rng = np.random.default_rng(0)
-    bits, values = rng.integers(1, 17, 300), rng.integers(0, 2**16, (300, 7)).astype(np.uint16)
-    planes = packed(values, bits)
-    found = unpacked(Message(Address("masked", 0, 0, "a"), pack(planes)), bits, 7)
-    assert np.array_equal(found, values % 2 ** bits[:, None])
-    assert len(planes) <= bits.sum() * 7 / 8 + 16
-
-
-def test_jobs_with_other_settings_share_no_mask():
-    """They have the same scores at first, but may choose other caps."""
-    first, second = (
-        fit(SMALL, 8, SolverSettings(loss=loss, max_privacy_cost=1), policy="masked").mail.payloads
-        for loss in (1e-3, 0.1)
-    )
-    names = [name for name in first if (name.kind, name.round) == ("caps", 1)]
-    assert names and all(first[name][-32:] != second[name][-32:] for name in names)
+    bits = rng.integers(2, most + 1, 300)
+    values = rng.integers(-(2 ** (bits[:, None] - 1)), 2 ** (bits[:, None] - 1), (300, 7))
+    other = rng.integers(-(2**40), 2**40, values.shape)
+    each = zip(masks_of([0, 1]), (values - other, other), strict=True)
+    parts = [masks.covered(0, own, bits) for masks, own in each]
+    assert np.array_equal(total(parts, bits, 7), values)
+    assert len(parts[0]) <= bits.sum() * 7 / 8 + most

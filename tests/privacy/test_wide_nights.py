@@ -11,4 +11,4 @@ def test_a_night_on_unchanged_rows_of_a_wide_catalogue_costs_what_its_parent_did
         x.resize((x.shape[0], 60_000))
     night = private(sites, 8, parent := private(sites, 8))
     before, after = (each.solution.quality.privacy_cost for each in (parent, night))
-    assert after < 1.05 * before and excess(sites, night) <= 0
+    assert after < before + 0.001 and excess(sites, night) <= 0

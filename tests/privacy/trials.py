@@ -17,6 +17,7 @@ import scipy.sparse as sp
 from scipy.linalg import eigh
 
 from farspan.inputs.generate import Recipe, matrix
+from farspan.report.exact import bounded
 from farspan.sim.inprocess import fit
 from farspan.specs import MAX_PRIVACY_COST, SolverSettings
 
@@ -52,6 +53,7 @@ def top(c, k):
 
 
 def outcome(name, sites, result):
+    sites = bounded(sites, result.solution.row_bound)
     c, w, quality = covariance(sites), result.components.T.astype(float), result.solution.quality
     along = (w * (product := c @ w)).sum(axis=0)
     residuals = np.linalg.norm(product - w * along, axis=0) / along

@@ -13,8 +13,6 @@ from farspan.errors import Refused
 from farspan.kernels.jit import frozen
 
 _MOST_KEPT_COLUMNS = 2**20
-_FIRST_SPREAD = 4.5  # in squared values: about what one site's noise gives an item in a first job
-_SURE = 6  # deviations of its noise, above which a spread is the rows' own
 _BELOW_ALL_LEVELS = -2200  # that a float64 spread can have
 _EVENNESS_16THS = 3  # rounding steps follow spread ** (3 / 8), so rare items get finer ones
 _HIGHEST_LEVEL = 24  # relative to the median, above which steps get no coarser
@@ -33,10 +31,10 @@ def decode_band(message: Message, layout: Layout) -> list[Array]:
     span = layout.band(message.address.part)
     sizes, spread, level, full, count, mean = unpack_mean(message, span.stop - span.start)
     mean /= max(int(sizes[0]), 1)
-    count_bits = np.frexp(np.maximum(count, spread[1] / 2))[1].astype(np.int8)
+    count_bits = np.frexp(count)[1].astype(np.int8)
     levels, counts = np.unique(level[level != UNUSED], return_counts=True)
     full = full.astype(np.int64) + span.start
-    return [sizes, spread, mean, level, full, count_bits, count.astype(np.float32), levels, counts]
+    return [sizes, spread, mean, level, full, count_bits, levels, counts]
 
 
 def _kept(method: Callable[["Columns", int], Array]) -> Callable[["Columns", int], Array]:
@@ -62,16 +60,12 @@ class Columns:
 
     def __init__(self, bands: Sequence[Sequence[Array]], layout: Layout) -> None:
         sizes, *fields, levels, level_counts = zip(*bands, strict=True)
-        spreads, self.mean, self.level, full, *counted = map(np.concatenate, fields)
-        self.noised_mean = self.mean  # a private job replaces `mean` before its first product
-        self.count_bits, self.counts = counted  # under noise, a count may be negative
+        spreads, self.mean, self.level, full, self.count_bits = map(np.concatenate, fields)
         self._layout = layout
         self._kept: dict[object, Array] = {}
         self.rows, self.entries, self.smallest_site_rows = map(int, sizes[0][:3])
-        self.private_sites, self.masking_sites = map(int, sizes[0][3:5])
-        self.site_rows: list[int] = sizes[0][5:].tolist()
-        self.total_spread = float(spreads[::3].sum())
-        self.count_noise, self.sum_noise = spreads[1:3].tolist()  # deviations, for one item
+        self.site_rows: list[int] = sizes[0][3:].tolist()
+        self.total_spread = float(spreads.sum())
         self.used: Array = self.level != UNUSED
         self.full: Array = full[self.used[full]]
         places = np.concatenate(levels).astype(np.intp) - UNUSED
@@ -93,37 +87,24 @@ class Columns:
         self._item_scales[0] = self._lengths[0] = 0
         squares = np.square(self._by_level(self._item_scales, self._levels), dtype=np.float64)
         self.item_scale_rms = float(np.sqrt((squares * self._counts).sum() / (counts.sum() or 1)))
-        self.trace = min(float(np.ldexp(self.total_spread, 2 * self.exponent)), self._most_trace())
+        self.trace = float(np.ldexp(self.total_spread, 2 * self.exponent))
 
-    def _most_trace(self) -> float:
-        """Noise gives every item a spread, and a night's would outweigh the rows' many times.
-
-        The rules that size the passes were fitted with a first job's share of that.
-        """
-        if not self.count_noise:
-            return np.inf
-        spreads, counts = self.spreads()
-        sure = spreads * (spreads > _SURE * self.spread_noise) @ counts
-        first = _FIRST_SPREAD * np.sqrt(self.private_sites) * self.used_count
-        value = self.sum_noise * self.scale / self.count_noise  # that the noise covers
-        return float(max(self.entries * value * value, sure) + first * value * value)
-
-    def of(self, items: Array, layout: Layout) -> "Columns":
-        """Some ascending items, numbered afresh. If the widest is among them, the scale stays."""
-        level = self.level[items]
-        levels, counts = np.unique(level[level != UNUSED], return_counts=True)
-        left_out = np.square(self._by_level(self._lengths, np.delete(self.level, items)))
-        kept = np.square(self._by_level(self._lengths, level)).sum()
-        share = kept / (kept + left_out.sum() or 1)
-        spread = np.array([self.total_spread * share, self.count_noise, self.sum_noise])
-        sizes = self.rows, self.entries, self.smallest_site_rows
-        full = np.flatnonzero(np.isin(items, self.full))
-        counted = self.count_bits[items], self.counts[items]
-        fields = self.mean[items], level, full, *counted, levels, counts
-        policies = self.private_sites, self.masking_sites
-        own = Columns([[np.array([*sizes, *policies, *self.site_rows]), spread, *fields]], layout)
-        own.noised_mean = self.noised_mean[items]
-        return own
+    @staticmethod
+    def estimated(
+        layout: Layout,
+        site_rows: list[int],
+        entries: int,
+        exponent: int,
+        mean: Array,
+        counts: Array,
+        full: Array,
+    ) -> "Columns":
+        """A private job's, which knows no spreads. All columns count as used, and as alike."""
+        sizes = np.array([sum(site_rows), entries, min(site_rows), *site_rows])
+        level = np.full(layout.columns, -4 * exponent, np.int16)
+        bits = np.frexp(counts.clip(0, sizes[0]))[1].astype(np.int8)
+        fields = np.zeros(1), mean, level, full, bits, level[:1], np.array([layout.columns])
+        return Columns([[sizes, *fields]], layout)
 
     def _by_level(self, table: Array, levels: Array) -> Array:
         """Unused columns get the table's first entry."""
@@ -176,29 +157,6 @@ class Columns:
         levels, counts = self._levels[counts > 0], counts[counts > 0]
         spread = _power_of_two(8 * (levels - levels[-1]))
         return float(np.square((counts * spread).sum()) / (counts * spread * spread).sum())
-
-    def implicit_mean(self) -> Array:
-        """Every strip's `centre`."""
-        return np.concatenate([self.centre(strip) for strip in range(self._layout.strips)])
-
-    def widest(self, count: int) -> Array:
-        """The columns with the largest spreads, from the largest down."""
-        return np.argsort(~self.level, kind="stable")[:count]
-
-    def spreads(self) -> tuple[Array, Array]:
-        """The scaled spreads that used columns have, or a little more, and how many have each."""
-        return np.square(self._by_level(self._lengths, self._levels)), self._counts
-
-    def kth_spread(self, k: int | None = None) -> float:
-        """The kth largest of those, or the least if there are fewer."""
-        spreads, counts = self.spreads()
-        place = int(np.searchsorted(np.cumsum(counts[::-1]), k or self._layout.k))
-        return float(spreads[::-1][min(place, len(counts) - 1)]) if len(counts) else 0.0
-
-    @property
-    def spread_noise(self) -> float:
-        """The deviation of the noise on a scaled spread."""
-        return float(2 * np.square(self.sum_noise * self.scale) / (self.count_noise or 1))
 
     def _top_levels(self) -> Array:
         k = self._layout.k

@@ -11,7 +11,6 @@ from farspan.dataflow.site import Site
 from farspan.keystream import Key
 from farspan.parameters import Parameters
 from farspan.specs import (
-    COLD_ALLOWANCE,
     Allowance,
     Forecast,
     ModelSpec,
@@ -35,7 +34,7 @@ class Job:
     has_parent: bool = False
     warm: bool = False
     parent_version: int = 0
-    allowance: Allowance = COLD_ALLOWANCE
+    allowance: Allowance = Allowance(0.0, 0.0)  # noqa: RUF009
     all_decide: bool = False  # each site solves the rounds' small matrices, to the same bits
 
     @property
@@ -43,6 +42,11 @@ class Job:
         """The job's own limit, or else its model's."""
         own = self.settings.max_privacy_cost
         return self.model.max_privacy_cost if own is None else own
+
+    @property
+    def is_private(self) -> bool:
+        """Whether any site is. Only such a site offers an allowance."""
+        return self.allowance.usual > 0 or self.policy != "open"
 
     @cached_property
     def layout(self) -> Layout:

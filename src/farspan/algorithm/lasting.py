@@ -124,13 +124,15 @@ class Long(NamedTuple):
     def sizes(self) -> RowSizes:
         """Their digest is made of each row's."""
         lengths, entries = np.sqrt(self.facts["square"]), self.facts["entries"].copy()
-        fields = lengths, entries, self.facts["peak"].copy(), np.ones(len(lengths))
-        return RowSizes(*fields, digest(self.facts["digest"]))
+        return RowSizes(lengths, entries, self.facts["peak"].copy(), digest(self.facts["digest"]))
+
+    def size(self) -> Array:
+        """Its rows and entries."""
+        return np.array([len(self.facts), self.facts["entries"].sum()])
 
     def tally(self, layout: Layout) -> Arrays:
-        """The shard's size, and `moments.shard_part`."""
-        size = np.array([len(self.facts), self.facts["entries"].sum()])
-        return [size, *moments.part_of_sums(patch.column_sums(self.tiles), layout.band_width)]
+        """As by `moments.shard_part`."""
+        return moments.part_of_sums(patch.column_sums(self.tiles), layout.band_width)
 
     def laid_out(self, layout: Layout) -> Arrays:
         """The tiles by row."""
@@ -146,6 +148,7 @@ class ByRow(NamedTuple):
     name: str
     shards: int
     digests: bool  # whether the rows' are needed
+    longest: float  # a shard with a longer row is not among them
 
     async def laid_out(self, shard: int, rows: Shard) -> Long | None:
         """From all of a shard's weighted rows."""
@@ -192,9 +195,15 @@ class ByRow(NamedTuple):
         shrunk = shrink(values)
         if shrunk.unit != 1 or shrunk.multiples.dtype != np.int8:
             return None
+        facts = self._facts(indptr, indices, values, shrunk.multiples)
+        if not self._is_short(facts):
+            return None
         shape = np.array([len(indptr) - 1, self.layout.columns, self.layout.strip_width])
         tiles = runs.lay_out(shape, frozen(indptr, np.int64), frozen(indices, np.int32), shrunk)
-        return Long(tiles, self._facts(indptr, indices, values, shrunk.multiples))
+        return Long(tiles, facts)
+
+    def _is_short(self, facts: Array) -> bool:
+        return bool(np.sqrt(facts["square"].max(initial=0)) <= self.longest)
 
     def _patch(
         self, old: Kept, tiles: Crowded, places: Array, fresh: Fresh, values: Array
@@ -204,7 +213,7 @@ class ByRow(NamedTuple):
         facts[places[places >= 0]] = old.facts[places >= 0]
         facts[fresh.places] = self._facts(fresh.indptr, fresh.indices, values, fresh.values)
         entries = int(facts["entries"].sum())
-        if not _suits(len(facts), self.layout.columns, entries):
+        if not (_suits(len(facts), self.layout.columns, entries) and self._is_short(facts)):
             return None
         tiles = patch.by_row(tiles, places, fresh, self.layout.columns, self.layout.strip_width)
         if old.weighted:

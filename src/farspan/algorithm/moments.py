@@ -27,7 +27,6 @@ from farspan.specs import MAX_SITES
 
 UNUSED = -(2**15)  # the level of a column that does not vary
 OFF_CENTRE = 16  # a column's squared mean over its variance, past which it is centred explicitly
-_SURE = 4  # deviations
 # Entries for each column, up to which a shard keeps them rather than their sums.
 _LOOSE_ENTRIES, _LOOSE_ONES = 4, 2
 _NO_VALUES = np.empty(0, np.bool_)  # stands for ones
@@ -154,63 +153,32 @@ def _shorten(x: Array) -> Array:
     return shortened
 
 
-def squares_of(own: Tally) -> Array:
-    """Each column's sum of squares."""
-    squares: Array = own.spread + own.total * (own.total / np.maximum(own.entries, 1))
-    return squares
-
-
-def pack_tally(
-    own: Tally, size: Array, counts_only: bool, value: float = 1, noise: float = 0
-) -> bytes:
-    """One site's moments of one band, with its (rows, entries, is private, wants masks).
-
-    A private site's have sums of squares for spreads, and any field may be negative. `noise` is
-    the counts' deviation, and `value` the unit of the others'.
-    """
+def pack_tally(own: Tally, size: Array, counts_only: bool) -> bytes:
+    """One site's moments of one band, with its (rows, entries)."""
     zeros = np.zeros(len(own.entries))
     total, spread = (zeros, zeros) if counts_only else (own.total, own.spread)
-    spreads = multiples.of_unit(spread, value * value) or multiples.of(_shorten(spread))
-    head = np.r_[size, noise, noise * value].astype(np.float64)
+    spreads = multiples.of_unit(spread, 1) or multiples.of(_shorten(spread))
+    head = size.astype(np.int64)
     return pack(head, narrowest(own.entries), *multiples.of(total, own.entries), *spreads)
 
 
 def unpack_tally(message: Message, items: int) -> tuple[Array, Tally]:
-    """The inverse of `pack_tally`. The size ends with the counts' and the sums' deviations."""
-    forms = ("f8", 6), (INTEGERS, items), *2 * multiples.forms(items)
+    """The inverse of `pack_tally`."""
+    forms = ("i8", 2), (INTEGERS, items), *2 * multiples.forms(items)
     size, count, total_unit, total, *spread = message.arrays(*forms)
     total = multiples.value(total_unit, total, count)
     return size, Tally(count.astype(np.int64), total, multiples.value(*spread))
 
 
 def pool(messages: Sequence[Message], items: int) -> tuple[Array, Tally]:
-    """Every site's size, and their joint tally of one band.
-
-    Under noise, every item seems to be in use, and has at least half the noise as its spread.
-    """
-    each, tallies = zip(*(unpack_tally(message, items) for message in messages), strict=True)
-    sizes = np.array(each)
-    rows, (in_count, in_total) = sizes[:, 0].sum(), _deviations(sizes)
-    if not sizes[:, 2].any():
-        return sizes, _merge(tallies)
-    fields = (
-        own if private else (*own[:2], squares_of(own))
-        for own, private in zip(tallies, sizes[:, 2], strict=True)
-    )
-    count, total, squares = (sum(field[1:], field[0]) for field in zip(*fields, strict=True))
-    least = total * (total / max(rows, 1)) + in_total * (in_total / (in_count or 1))
-    return sizes, Tally(count, total, np.maximum(squares, least) - total * (total / count.clip(1)))
-
-
-def _deviations(sizes: Array) -> Array:
-    deviations: Array = np.sqrt(np.square(sizes[:, 4:]).sum(axis=0))
-    return deviations
+    """Every site's size, and their joint tally of one band."""
+    sizes, tallies = zip(*(unpack_tally(message, items) for message in messages), strict=True)
+    return np.array(sizes), _merge(tallies)
 
 
 def pack_mean(sizes: Array, joint: Tally, centre: bool) -> bytes:
     """What every site needs to know about one band. A spread is at most 2 ** (its level / 2)."""
-    deviations, sizes = _deviations(sizes), sizes[:, :4].astype(np.int64)
-    (rows, entries, *policies), (count, total, spread) = sizes.sum(axis=0), joint
+    (rows, entries), (count, total, spread) = sizes.sum(axis=0), joint
     square = total * (total / np.maximum(count, 1))
     spread = spread + square * (1 - count.clip(1) / max(rows, 1) if centre else 1)
     if not centre:
@@ -218,14 +186,11 @@ def pack_mean(sizes: Array, joint: Tally, centre: bool) -> bytes:
     spread[spread <= 1e-26 * square] = 0  # a constant column, but for the rounding of its mean
     fraction, exponent = np.frexp(spread)
     level = np.where(spread > 0, 2 * exponent - (fraction < 0.7071), UNUSED).astype(np.int16)
-    # Noise may be nearly all of a spread, so a column that most rows surely have gets the doubt.
-    filled = count - _SURE * deviations[0] > rows / 2
-    doubt = _SURE * 2 * deviations[1] * (deviations[1] / (deviations[0] or 1)) * filled
-    full = total * (total / max(rows, 1)) > OFF_CENTRE * np.maximum(spread - doubt, 0)
+    full = total * (total / max(rows, 1)) > OFF_CENTRE * spread
     smallest = sizes[sizes[:, 1] > 0, 0].min(initial=rows)
     return pack(
-        np.array([rows, entries, smallest, *policies, *sizes[:, 0]]),
-        np.r_[spread.sum(), deviations],
+        np.array([rows, entries, smallest, *sizes[:, 0]]),
+        spread.sum(keepdims=True),
         level,
         np.flatnonzero(full).astype(np.uint16),
         narrowest(count),
@@ -234,8 +199,8 @@ def pack_mean(sizes: Array, joint: Tally, centre: bool) -> bytes:
 
 
 def unpack_mean(message: Message, items: int) -> list[Array]:
-    """The sizes, the spreads' sum with the noise, levels, full columns, counts and totals."""
-    head = ("i8", range(6, 6 + MAX_SITES)), ("f8", 3)
+    """The sizes, the spreads' sum, levels, full columns, counts and totals."""
+    head = ("i8", range(4, 4 + MAX_SITES)), ("f8", 1)
     forms = *head, ("i2", items), ("u2", range(items + 1)), (INTEGERS, items)
     *fields, factors, total = message.arrays(*forms, *multiples.forms(items))
     return [*fields, multiples.value(factors, total, fields[-1])]

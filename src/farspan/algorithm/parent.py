@@ -15,7 +15,7 @@ from farspan.dataflow.messages import note
 from farspan.dataflow.parts import total
 from farspan.dataflow.site import Arrays, Site
 from farspan.parameters import Parameters, rows_of
-from farspan.specs import MIN_RELIABILITY, Solution
+from farspan.specs import MIN_RELIABILITY
 
 
 class Parent(NamedTuple):
@@ -35,20 +35,15 @@ class Packed(NamedTuple):
     reliability: Array
     spares: Array
     spared: Array  # whether each item has a row of spares
-    counts: Array  # (items, `count_columns`). The last is their rows, as far as it knew of any.
 
     @staticmethod
-    def of(old: Parameters, items: int, counted: int) -> "Packed":
-        """From a version's items, which may end early. `counted` is as by `count_columns`."""
+    def of(old: Parameters, items: int) -> "Packed":
+        """From a version's items, which may end early."""
         reliability = np.ones_like(old.mean) if old.reliability is None else old.reliability
         spares = np.zeros((0, 0), np.float16) if old.spares is None else old.spares
         spared = np.zeros(0, bool) if old.spared is None else old.spared
         vectors = [np.pad(a, (0, items - len(a))) for a in (old.mean, reliability, spared)]
-        counts = np.zeros((items, max(counted, 1)), np.float32)
-        if counted and spares.size:
-            counts[np.flatnonzero(spared)] = _from_roots(spares[:, -counted:])
-        spares = spares[:, : -counted or None]
-        return Packed(old.components, vectors[0], vectors[1], spares, vectors[2], counts)
+        return Packed(old.components, vectors[0], vectors[1], spares, vectors[2])
 
     def loadings(self, places: Array | slice = slice(None)) -> Array:
         """Some items' components."""
@@ -60,32 +55,11 @@ class Packed(NamedTuple):
         return Parent(self.loadings(places), self.mean[places], self.reliability[places], spares)
 
 
-def count_columns(solution: Solution) -> int:
-    """How many of a version's last spares hold counts."""
-    return 0 if solution.shortfall is None else 1 if solution.count_variance is None else 3
-
-
-def beside_counts(spares: Array | None, counts: Array) -> Array:
-    """The columns of counts are kept as signed roots, which fit float16."""
-    roots = np.copysign(np.sqrt(abs(counts)), counts).astype(np.float16)
-    return roots if spares is None else np.hstack([spares, roots])
-
-
-def _from_roots(roots: Array) -> Array:
-    return np.asarray(np.multiply(roots, abs(roots), dtype=np.float32))
-
-
-def as_stored(counts: Array) -> Array:
-    """What the next job will read of them."""
-    return _from_roots(beside_counts(None, counts))
-
-
 async def read_parent(site: Site, layout: Layout, source: Source, strip: int) -> Packed:
     """One strip of all the job's items, whose `layout` this is."""
 
     async def fetch() -> Arrays:
-        counted = count_columns(await source.parent_solution())
-        return Packed.of(await source.parent(layout.span(strip)), layout.items(strip), counted)
+        return Packed.of(await source.parent(layout.span(strip)), layout.items(strip))
 
     return Packed(*await site.kept("packed parent", strip, fetch))
 

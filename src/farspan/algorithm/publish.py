@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from farspan.algorithm.decision import Decision, columnwise, matrix
 from farspan.algorithm.job import Job, Source
-from farspan.algorithm.parent import Packed, beside_counts, read_parent
+from farspan.algorithm.parent import Packed, read_parent
 from farspan.algorithm.rows import Directions, Rows
 from farspan.arrays import Array
 from farspan.concurrency import both
@@ -20,7 +20,7 @@ from farspan.dataflow.parts import on_every_node, total
 from farspan.dataflow.site import Arrays
 from farspan.kernels import dense
 from farspan.parameters import Parameters, rows_of
-from farspan.specs import Outside, Quality, Solution
+from farspan.specs import Lookout, Privacy, Quality, Solution
 
 FLOAT32_RANGE = 1e3  # of variances, beyond which float32 leaves the first in the last's residual
 _SAME_AXIS = 0.5  # a component this close to one of the parent's takes its sign
@@ -47,10 +47,9 @@ class Components(NamedTuple):
     places: Places = everywhere  # of the lines in `strips` and `spares`; all others are zero
     along_parent: Array | None = None  # like `values`, on the parent's components, if measured
     sketch: Array | None = None  # as in `Solution`, before the signs are fixed
-    shortfall: float | None = None  # as in `Solution`
-    outside: Outside | None = None  # the same
-    count_variance: float | None = None  # the same
-    counts: Array | None = None  # of all items, as in `Packed`
+    privacy: Privacy | None = None  # as in `Solution`
+    lookout: Lookout | None = None  # the same
+    loud: bool = False  # the same
     spare_values: Array | None = None  # like `values`, for `Solution.spare_variances`
 
     @staticmethod
@@ -123,8 +122,6 @@ async def publish(
     def assemble(strip: int, make: Deferred, *optional: Deferred | None) -> Parameters:
         span, (reliability, spares) = layout.span(strip), optional
         kept = dense.halves(spares()) if spares else None
-        if found.counts is not None:
-            kept = beside_counts(kept, found.counts[span][found.places(strip)])
         return Parameters(
             np.multiply(make(), signs, dtype=np.float32),
             columns.mean[span].astype(np.float32),
@@ -161,9 +158,9 @@ async def publish(
         gram=None if found.gram is None else (found.gram * np.outer(signs, signs)).tobytes(),
         site_rows=dict(zip(site.sites, columns.site_rows, strict=True)),
         sketch=None if found.sketch is None else _signed(found.sketch, signs).tobytes(),
-        shortfall=found.shortfall,
-        count_variance=found.count_variance,
-        outside=found.outside,
+        privacy=found.privacy,
+        lookout=found.lookout,
+        loud=found.loud,
         spare_variances=None if found.spare_values is None else variances(found.spare_values),
         most_drift=axes.most_drift,
     )

@@ -11,7 +11,6 @@ from farspan.algorithm.columns import Columns
 from farspan.algorithm.forward import Forward
 from farspan.algorithm.grid import Grid, Shape, plan
 from farspan.algorithm.job import Job
-from farspan.algorithm.lasting import changes_of
 from farspan.algorithm.rounding import Precision
 from farspan.algorithm.transposed import Transposed
 from farspan.arrays import Array
@@ -63,7 +62,7 @@ class Rows:
         count: int,
         tiles: Parts,
         scale: float,
-        shares: Parts,
+        shares: Parts | None,
         grid: Grid,
         by_column: ByColumn,
     ) -> None:
@@ -93,7 +92,7 @@ class Rows:
         count: int,
         tiles: Parts,
         scale: float,
-        shares: Parts,
+        shares: Parts | None,
         by_column: ByColumn | None = None,
     ) -> "Rows":
         """The rows on the grid that suits them."""
@@ -104,13 +103,9 @@ class Rows:
         grid = await site.compute(plan, site.members, tiles.holders, split.holders, shape, kept)
         return cls(site, job, split, columns, count, tiles, scale, shares, grid, by_column)
 
-    def release(self, shard: int) -> None:
-        """Free a shard's tiles by row, unless the next job can use them."""
-        if self.site.cached(changes_of(self.tiles.name), shard) is None:
-            self.tiles.drop([shard])
-
     async def shares(self, strip: int) -> Array:
-        """The site's part of each item's entries."""
+        """The site's part of each item's entries, in an open job."""
+        assert self._shares
         return (await self._shares(strip))[0]
 
     def directions(
@@ -241,24 +236,13 @@ class Rows:
         factors: Array | None = None,
     ) -> Product:
         """X'Z times each column's factor. Over `rows` rows, Z's columns have length 1 or less."""
-        site, columns = self.site, self.columns
-        integer = np.dtype(np.int64 if np.dtype(precision.dtype).kind == "f" else np.int32)
-        factors = np.ones(z.width) if factors is None else factors
+        columns, factors = self.columns, np.ones(z.width) if factors is None else factors
         term_bits = precision.bits + rows.bit_length() // 2  # a score is about 1 / sqrt(rows)
-        fineness = np.ldexp(1.0, [-term_bits, _HEADROOM_BITS - 8 * integer.itemsize])
-
-        async def round_scores(shard: int) -> Arrays:
-            make = await z.part(shard)
-            return await site.compute(lambda: packed(products.narrow(make(), precision.dtype)))
-
-        def unpacked(part: Arrays) -> Records:
-            return Records.over(part[0], part[1], z.width, precision.dtype)
+        integer_bits = 8 * _integer_type(precision.dtype).itemsize
+        fineness = np.ldexp(1.0, [-term_bits, _HEADROOM_BITS - integer_bits])
 
         async def score_sum(shard: int) -> Deferred:
-            return partial(weighted_sum, *unpacked(await operands(shard)))
-
-        async def rounded(shard: int) -> Deferred:
-            return partial(products.widen, unpacked(await operands(shard)))
+            return partial(weighted_sum, *await operands(shard))
 
         def steps(strip: int, sizes: Array, scale: float = 1.0) -> Array:
             term, length = sizes[:, self.layout.span(strip)]
@@ -267,24 +251,69 @@ class Rows:
         async def steps_of_tiles() -> Callable[[int], Array]:
             return partial(steps, sizes=await self._sizes(), scale=self.scale)
 
+        async def part(strip: int) -> Deferred:
+            sums, sizes = await score_sums(), await self._sizes()
+            whole = await product.strips.part(strip)
+
+            def real() -> Array:
+                shift = columns.centre(strip), sums * factors
+                return rescale(whole(), (steps(strip, sizes), factors), shift, self.float_type)
+
+            return real
+
+        product, operands = self._integer_loadings(name, z, precision.dtype, steps_of_tiles)
+        score_sums = total(self.site, f"sums of {name}", self.tiles.units, score_sum)
+        return Product(Block(z.width, part), product.scores)
+
+    def exact_loadings(self, name: str, z: Block, step: float) -> Product:
+        """X'Z / step in int64, without the centring, for integers Z and multiples X of `step`."""
+
+        async def steps() -> Callable[[int], Array]:
+            return lambda strip: np.full(self.layout.items(strip), step / self.scale)
+
+        return self._integer_loadings(name, z, "float64", steps)[0]
+
+    def _integer_loadings(
+        self,
+        name: str,
+        z: Block,
+        dtype: str,
+        steps: Callable[[], Awaitable[Callable[[int], Array]]],
+    ) -> tuple[Product, Callable[[int], Awaitable[Records]]]:
+        """The tiles times Z, in each item's `steps`. Also each shard's Z, as that `dtype`."""
+        site = self.site
+
+        async def round_scores(shard: int) -> Arrays:
+            make = await z.part(shard)
+            return await site.compute(lambda: packed(products.narrow(make(), dtype)))
+
+        def unpacked(part: Arrays) -> Records:
+            return Records.over(part[0], part[1], z.width, dtype)
+
+        async def records(shard: int) -> Records:
+            return unpacked(await operands(shard))
+
+        async def rounded(shard: int) -> Deferred:
+            return partial(products.widen, await records(shard))
+
         def drop() -> None:
             forget()
             operands.drop()
 
+        def add_up(strip: int, parts: list[Arrays]) -> Array:
+            whole = np.zeros((self.layout.items(strip), z.width), _integer_type(dtype))
+            for own in parts:
+                products.add_loadings(whole, own)
+            return whole
+
         async def part(strip: int) -> Deferred:
-            sums, sizes, parts = await score_sums(), await self._sizes(), await gather(strip)
-
-            def add_up() -> Array:
-                whole = np.zeros((self.layout.items(strip), z.width), integer)
-                for own in parts:
-                    products.add_loadings(whole, own)
-                shift = columns.centre(strip), sums * factors
-                return rescale(whole, (steps(strip, sizes), factors), shift, self.float_type)
-
-            return add_up
+            return partial(add_up, strip, await gather(strip))
 
         operands = Parts(site, f"operands of {name}", self.shard_holders, round_scores)
-        score_sums = total(site, f"sums of {name}", operands.units, score_sum)
         run = max(1, _VALUES_PER_CALL // (self.layout.strip_width * z.width))
-        gather, forget = self._transposed.sums(name, operands, unpacked, steps_of_tiles, run)
-        return Product(Block(z.width, part), Block(z.width, rounded, drop))
+        gather, forget = self._transposed.sums(name, operands, unpacked, steps, run)
+        return Product(Block(z.width, part), Block(z.width, rounded, drop)), records
+
+
+def _integer_type(dtype: str) -> np.dtype[np.signedinteger]:
+    return np.dtype(np.int64 if np.dtype(dtype).kind == "f" else np.int32)

@@ -7,6 +7,7 @@ from farspan.algorithm.job import Job, Source
 from farspan.algorithm.lasting import Lasting
 from farspan.algorithm.parent import is_sound
 from farspan.algorithm.privacy import solve as privacy
+from farspan.algorithm.privacy.snapshot import BoundedSnapshot
 from farspan.algorithm.publish import Components, publish
 from farspan.algorithm.rows import Rows
 from farspan.algorithm.snapshot import Snapshot
@@ -35,17 +36,18 @@ async def find(
         raise Refused(f"k = {job.model.k} is more than the dataset's {job.columns} columns")
     if job.layout.inherited and not await is_sound(site, job, source):
         job = replace(job, warm=False)
-    snapshot = Snapshot(site, job, source, lasting)
-    rows = await snapshot.load()
-    found = await _by_method(rows, snapshot, job, source)
+    if job.is_private:
+        snapshot: Snapshot = (bounded := BoundedSnapshot(site, job, source, lasting))
+        strips = await bounded.strips()
+        rows, found = strips.rows, await privacy.solve(strips)
+    else:
+        rows = await (snapshot := Snapshot(site, job, source, lasting)).load()
+        found = await _by_method(rows, snapshot, job, source)
     source.begin("publish")
     return rows, await verified(rows, job, source, found), snapshot.idf
 
 
 async def _by_method(rows: Rows, snapshot: Snapshot, job: Job, source: Source) -> Components:
-    if snapshot.counted:
-        guard = await snapshot.guard(rows)
-        return await privacy.solve(rows, guard, job, source, snapshot.counted)
     is_narrow = narrow.is_narrow(rows.columns, job.layout)
     rows.columns.check_range(_NARROW_OCTAVES if is_narrow else _WIDE_OCTAVES)
     if is_narrow:

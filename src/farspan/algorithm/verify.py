@@ -57,7 +57,7 @@ async def verified(rows: Rows, job: Job, source: Source, found: Components) -> C
     trace = rows.columns.trace if found.trace is None else found.trace
     if not (values.min() >= 0 and values.sum() <= (1 + _MATCHING) * trace):
         raise _wrong("its variances do not fit the total variance")
-    if rows.columns.private_sites:
+    if job.is_private:
         return found._replace(strips=w)
 
     layout = dataclasses.replace(rows.layout, inherited=len(values))

@@ -59,6 +59,16 @@ async def parts_of(blocks: Sequence[Block], unit: int) -> list[Deferred]:
     return [await block.part(unit) for block in blocks]
 
 
+def mapped(width: int, work: Callable[..., Array], *blocks: Block) -> Block:
+    """`work(unit, each block's part)`."""
+
+    async def part(unit: int) -> Deferred:
+        parts = await parts_of(blocks, unit)
+        return lambda: work(unit, *(make() for make in parts))
+
+    return Block(width, part)
+
+
 def mixed(blocks: Sequence[Block], mix: Array, arithmetic: Arithmetic = "plain") -> Block:
     """[blocks] @ mix."""
 

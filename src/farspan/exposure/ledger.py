@@ -37,7 +37,11 @@ class Limit(NamedTuple):
 
 @dataclass(frozen=True)
 class Ledger:
-    """As a job on `dataset` finds it. Other datasets' windows end on `today`."""
+    """As a job on `dataset` finds it.
+
+    Without a `window`, the other datasets' windows are those of their last jobs, up to `today`.
+    So one clock that leaps refunds nothing.
+    """
 
     site: dict[str, Books]
     dataset: str
@@ -68,12 +72,13 @@ class Ledger:
     def owed(self, whole: bool = False, only: str | None = None) -> dict[float, float]:
         """What counts today, by the number of further days for which it does."""
         owed = defaultdict[float, float](float)
-        today = self.window.today if self.window else self.today
         for name in [only] if only else self.members:
             books = self.members[name]
             account, excused = (
                 (books.whole, {}) if whole else (books, self.own.excused.get(name, {}))
             )
+            today = min(self.today, max(books.paid.keys() - {NO_DAY}, default=NO_DAY))
+            today = self.window.today if self.window else today
             days: float = books.window_days
             if name == self.dataset:  # declaring a shorter window ends nothing early
                 days = max(days, self.window.days) if self.window else math.inf

@@ -9,15 +9,16 @@ from collections import defaultdict
 from collections.abc import Mapping
 from typing import TypeAlias
 
-from farspan.algorithm.layout import Layout, shard_count
+from farspan.algorithm.layout import SCOUTS, Layout, shard_count
 from farspan.jobs.network import Network, steadied
 from farspan.jobs.protocol import Capacity
 from farspan.jobs.weights import WEIGHTS
-from farspan.runtime.estimate import Estimate, estimate, searched_share
+from farspan.runtime.estimate import OPENING_PASSES, SEARCH_PASSES, Estimate, estimate
 from farspan.specs import LONG_ROW, SolverSettings
 
 OTHER_PHASES = 3  # beside the pairs of an exchange and a consultation
-PRIVATE_CONSULTATIONS = 4  # the first and last Gram matrices, and two for the price
+PRIVATE_CONSULTATIONS = 10  # the sizes, the histograms, the look for trends and the price
+CHECK_PASSES = 1  # the scores of a private job's probes and of its result
 OTHER_TRIPS = 3.5  # the directive, the moments, the variances and the commit
 PATCHED = 0.25  # of laying out long rows: what patching the last job's tiles takes
 
@@ -53,11 +54,11 @@ class CostModel:
         self._capacities = capacities
         self._weights = weights
         rounds, warm = self.estimate.rounds, self.estimate.warm
-        if self.estimate.private:  # each exchange also agrees on caps, and the price takes a pass
-            self._exchanges = rounds + (1 if warm else 2)
+        if self.estimate.private:  # each exchange first agrees on a cap and on the centring
+            whole, narrow = rounds + OPENING_PASSES[warm], SEARCH_PASSES[warm]
+            self.width, self._exchanges = min(columns, self.layout.m), whole + narrow
             self._consultations, self._stack = 2 * self._exchanges + PRIVATE_CONSULTATIONS, 0
-            wide = searched_share(self.layout) if warm else 1
-            self.passes = self._exchanges - rounds * (1 - wide) + self.estimate.refined
+            self.passes = whole + narrow * SCOUTS / self.width + CHECK_PASSES
         else:  # the merged start is an exchange too, and asks the coordinator twice
             layout = Layout(columns, k, settings, k * warm)
             self._exchanges, self._consultations = rounds + 1, rounds + 2

@@ -256,13 +256,13 @@ class SiteServices:
     def starts_from(self, request: JobRequest, parent: int | None) -> bool:
         """Whether a job with this parent is warm. All sites agree once they hold that.
 
-        Earlier releases added noise or left entries out, and their reliabilities, means and IDF
-        may be missing or false. Nights would inherit that.
+        The private versions of earlier releases are not of bounded rows, and lack the evidence that
+        a night goes on from.
         """
         if parent is None or not request.warm or request.settings.method == "textbook":
             return False
         old = self.versions.manifest(request.model, parent)
-        if old is None or old.solution.privacy or old.solution.shortfall is not None:
+        if old is None or old.solution.privacy:
             return True
         quality = old.solution.quality
         return not (quality.privacy_cost or quality.shield_entries or quality.exposure)

@@ -6,15 +6,12 @@ the layer, the sign and the position. See journal/gaussian-noise.md.
 
 import math
 from functools import cache
-from statistics import NormalDist
 
 import numpy as np
 
 from farspan import arrays
-from farspan.kernels.jit import Array, check_output, element, frozen, inlined, kernel
+from farspan.kernels.jit import Array, element, frozen, inlined, kernel
 from farspan.keystream import Key
-
-MOST_DEVIATION = 2.0**32  # of integer noise; each integer then still stands for 2^19 draws or more
 
 _RUN = 2**15  # values that share a stretch of the stream
 _RUN_BLOCKS = 2**32  # between the starts of two stretches
@@ -33,21 +30,6 @@ def normal(key: Key, shape: tuple[int, ...], first: int = 0) -> Array:
     for start in range(0, len(values), _RUN):
         _fill(values[start : start + _RUN], key, (first + start) // _RUN * _RUN_BLOCKS)
     return values[before:].reshape(shape)
-
-
-def integer_noise(
-    key: Key, shape: tuple[int, ...], deviation: float | Array, first: int = 0
-) -> Array:
-    """`normal` times `deviation`, rounded to int64.
-
-    For an integer s, s + round(x) is round(s + x). So adding this to integer sums is the Gaussian
-    mechanism and then a rounding, and the result has no last bits in which s could show.
-    """
-    if not np.all((deviation >= 0) & (deviation <= MOST_DEVIATION)):
-        raise ValueError(f"the deviation is {np.max(deviation)}, not from 0 to {MOST_DEVIATION:g}")
-    values = normal(key, shape, first)
-    values *= deviation
-    return np.rint(values, out=values).astype(np.int64)
 
 
 def _fill(values: Array, key: Key, block: int) -> None:
@@ -133,30 +115,3 @@ def _draw(values: Array, words: Array, widths: Array, heights: Array) -> bool:
         values[np.uint64(done)] = x * (1 - np.int64(word >> np.uint64(7) & np.uint64(2)))
         done += 1
     return True
-
-
-_DRAWS = 2**16
-_UNIT = 2.0**-12  # so coarse that the last bit of a CPU's logarithm does not show
-
-
-@cache
-def _quantiles() -> Array:
-    lower = map(NormalDist().inv_cdf, ((np.arange(_DRAWS // 2) + 0.5) / _DRAWS).tolist())
-    half = np.rint(np.array(list(lower)) / _UNIT)
-    return frozen(np.r_[half, -half], np.int16)
-
-
-def add_gaussian(a: Array, draws: Array, deviations: Array) -> None:
-    """Add noise to float32 `a` (n, m), from uint16 `draws` (n, m), with each column's deviation."""
-    check_output("a", a, (len(draws), len(deviations)), np.dtype(np.float32))
-    _add(
-        a, frozen(draws.reshape(a.shape), np.uint16), _quantiles(), frozen(deviations * _UNIT, "f4")
-    )
-
-
-@kernel
-def _add(a: Array, draws: Array, table: Array, scales: Array) -> None:
-    for row in range(len(a)):
-        line, own = a[row], draws[row]
-        for column in range(len(scales)):
-            line[column] += np.float32(element(table, own[column])) * scales[column]

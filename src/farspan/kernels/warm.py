@@ -30,7 +30,7 @@ Task = Callable[[], None]
 
 
 def all_tasks() -> list[Task]:
-    """Products in floats, and of under 5 columns, compile when a job first needs them."""
+    """Other products in floats, and of under 5 columns, compile when a job first needs them."""
     layouts = [partial(_lay_out, crowded, value) for crowded in (True, False) for value in _VALUES]
     kinds = itertools.product((True, False), ("int8", "int16"), _WIDTHS)
     return [
@@ -39,6 +39,7 @@ def all_tasks() -> list[Task]:
         _patch,
         *layouts,
         *(partial(each, *kind) for kind in kinds for each in _PRODUCTS),
+        *(partial(_loadings, crowded, "float64", m) for crowded in (True, False) for m in _WIDTHS),
     ]
 
 
@@ -50,7 +51,8 @@ def tasks_of_job(width: int, crowded: bool) -> tuple[list[Task], list[Task]]:
     kinds = [*likely, *((dtype, m) for m in nearest for dtype in ("int16", "int8"))]
     tasks: list[Task] = [partial(each, crowded, *kind) for kind in kinds for each in _PRODUCTS]
     count = len(_PRODUCTS) * len(likely)
-    return [*_DENSE, *tasks[:count], *_PASSES], tasks[count:]
+    private = [partial(_loadings, crowded, "float64", m) for m in (width, _WIDTHS[0])]
+    return [*_DENSE, *tasks[:count], *_PASSES], [*private, *tasks[count:]]
 
 
 def compile_scores(dtype: str, m: int) -> None:
@@ -130,7 +132,6 @@ def _pass_over_entries() -> None:
 def _pass_over_matrices() -> None:
     row, ones = np.arange(_SIDE, dtype=np.int32), np.ones(_SIDE, np.float32)
     products.add_loadings(row[:, None], compact.of(row[:, None], 1))
-    gaussian.add_gaussian(np.zeros((1, 1), np.float32), np.zeros((1, 1), np.uint16), ones[:1])
     gaussian.normal(Key(bytes(KEY_BYTES)), (1,))
     dense.add_digits(np.zeros((1, _SIDE), np.int64), ones, 1.0, 1.0)
     dense.halves(dense.extremes(ones[:, None]))

@@ -5,14 +5,14 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import Struct
 
-from farspan.algorithm.layout import Layout
+from farspan.algorithm.layout import SCOUTS, Layout
 from farspan.arrays import Array
 from farspan.runtime.popularity import Popularity
 from farspan.specs import LONG_ROW, SolverSettings
 
 _USUAL_PICKS, _USUAL_ROW = 100, 100  # entries in a column and in a row, where no rows were seen
 _CALLS_BYTES = 30_000  # for each other site
-_MASKED_BYTES, _MOST_MASKED = 3, 32  # per value, up and down; and passes
+_MASKED_BYTES, _MOST_MASKED = 3, 48  # per value, up and down; and passes
 
 # Of an open job. Bits are for each value and exchange, up and down.
 _EXACT_BITS = {"float32": 64.0, "textbook": 128.0}
@@ -23,22 +23,16 @@ _FAINT = 0.01  # of the mean square, below which an item takes no bits
 _CODED_BITS = {True: 1.95, False: 1.25}  # for each bit above that, by `Layout.small`
 
 # Of a private job. Its loudness is the noise at a sigma of 1, over what the components hold.
-_CLEAR, _AUDIBLE, _LOUD = 1.6e-4, 0.005, 0.05  # a search needs no masks, is made, or cannot help
-_PRIVATE_ROUNDS, _LOUD_ROUNDS = ((0.55, 0.68, 1.0), (1.7, 4.5, 8.0)), 6.4
-_DEAR, _DEAR_ROUNDS = (0.01, 0.2), 7  # a small job then spends most of its allowance
+_PRIVATE_ROUNDS = (-5, -3, -1.5, -0.6), (4, 12, 12, 6)  # its common logarithms, and a first job's
+_LOUD, _LOUD_SPARES = 0.1, 2  # from which a job keeps few spares, and makes no search
 _LEAST_HELD = 0.1  # by the components, of the variance of long rows
-_QUIET = 0.008  # a row's entries over a component's, below which nights take turns
-_SEARCHES, _SEARCHED, _TURNS = 2, 28, 4  # a night's narrow passes, their directions, and turns
-_OPENING = 2, 1  # passes before its rounds, cold and warm
-_BULKY = 2**26  # values in a product
-_CHEAP, _BULKY_CHEAP = 1e-5, (0.03, 0.002)  # loudnesses that need no masks; cold and warm
-_MASK_BITS = 2.7, 0.8  # and for each doubling of an item's entries
-_NOISED_BITS, _ANSWER_BITS = 0.8, (1.8, 0.9)
-_LEAST_PICKS = 0.15  # for each direction and each site's noise, that an item needs to cross
-# Where losing rare items is cheap, noise is raised.
-_DROWNED, _CROWDED, _CROWDED_NOISE = 2, 2.5e-5, 4
-_COUNTS_BLUR = 45, 470  # for one site: fewer picks are lost in the noise of the moments
-_WORTH_SELECTING = 0.8  # of the items
+OPENING_PASSES = 2, 1  # before its rounds, cold and warm
+SEARCH_PASSES = 4, 0  # of `SCOUTS` directions
+_CHEAP = 1e-5, 0.03  # loudnesses that need no masks, in a small job and in a large one
+_MASKED_BITS = 7.5, 0.8  # for a value, up and down; and for each doubling of an item's entries
+_NOISED_BITS = 7
+_LEAST_PICKS = 20, 0.08  # that an item of a large job needs to cross; and for each direction
+_ITEM_BYTES, _PASS_BYTES, _CHECK_BYTES = 5.5, 10_000, 50_000  # of the moments and the small sums
 
 
 class Data(NamedTuple):
@@ -59,14 +53,12 @@ class Estimate(Struct, frozen=True):
     warm: bool = False
     private: bool = False
     crossing: float = 1.0  # the share of the items that its passes cover
-    refined: float = 1.0  # and of the directions, in a night's first pass
 
 
 class _Work(NamedTuple):
     rounds: float
     site_bytes: float  # for each other site
     crossing: float = 1.0
-    refined: float = 1.0
 
 
 def estimate(
@@ -85,7 +77,7 @@ def estimate(
     else:
         work = _open(Layout(columns, k, settings, k * warm), sites, data)
     sent = int((sites - 1) * (work.site_bytes + _CALLS_BYTES))
-    return Estimate(sent, round(work.rounds), warm, private, float(work.crossing), work.refined)
+    return Estimate(sent, round(work.rounds), warm, private, float(work.crossing))
 
 
 def _open(layout: Layout, sites: int, data: Data) -> _Work:
@@ -116,50 +108,31 @@ def _bits_above(items: Array, squares: Array, share: float) -> float:
 
 
 def _private(layout: Layout, warm: bool, data: Data) -> _Work:
-    """It follows the choices of `algorithm/privacy`, with picks in place of the items' spreads."""
-    width, rows = min(layout.columns, layout.width), max(data.rows, 1)
+    """It follows the choices of `algorithm/privacy`, with picks in place of the items' masses."""
+    width, rows = min(layout.columns, layout.m), max(data.rows, 1)
     items, picks = data.popularity.picked(data.entries)
     order = np.argsort(-picks)
     leading = np.diff(np.cumsum(items[order]).clip(max=width), prepend=0) @ picks[order]
     held = max(float(leading), _LEAST_HELD * data.entries * (data.entries > LONG_ROW * rows))
     loudness = 5 * width * width * items.sum() / (rows * held)
-    opening, searched, refined = _OPENING[warm], searched_share(layout), 1.0
+    rounds = 0.0 if warm else float(np.interp(np.log10(loudness), *_PRIVATE_ROUNDS))
+    searched = SEARCH_PASSES[warm] * SCOUTS
+    if loudness > _LOUD:
+        width, searched = min(width, layout.k + _LOUD_SPARES), 0
     if layout.settings.rounds is not None:
-        rounds: float = layout.settings.rounds
-        searched = 1
-    elif warm:
-        rounds = _SEARCHES * (loudness * searched < _AUDIBLE)
-        if rounds and not layout.small and data.entries / rows < _QUIET * held / width:
-            refined = searched + (1 - searched) / _TURNS
-    elif layout.small and _DEAR[0] < loudness < _DEAR[1]:
-        rounds = _DEAR_ROUNDS
-    else:
-        converging = float(np.interp(_evenness(items, picks), *_PRIVATE_ROUNDS))
-        rounds = _LOUD_ROUNDS if loudness > _LOUD else converging
+        rounds, searched = layout.settings.rounds, 0
+    directions = (OPENING_PASSES[warm] + rounds) * width + searched
 
     items, picks = data.popularity.items, data.popularity.shares * data.entries  # unused ones too
-    bulky = layout.columns * width > _BULKY and not data.masked
-    least = _LEAST_PICKS * width * (data.private_sites if bulky else 1)
-    if np.minimum(picks, _DROWNED * least) @ items < _CROWDED * rows * leading / width:
-        least *= _CROWDED_NOISE
-    telling = least > _COUNTS_BLUR[warm] * np.sqrt(data.private_sites) or (warm and bulky)
-    if telling and items @ (picks >= least) < _WORTH_SELECTING * layout.columns:
-        items = items * (picks >= least)
-    cheap = _BULKY_CHEAP[warm] if items.sum() * width > _BULKY else _CHEAP
-    masked = data.masked or (data.private_sites > 2 and loudness > cheap)
-    coded = items.sum() * (_NOISED_BITS + _ANSWER_BITS[warm])
-    masks = items @ (_MASK_BITS[0] + _MASK_BITS[1] * np.log2(picks + 8) + _ANSWER_BITS[warm])
-    first = masks if masked else coded
-    clear = warm and loudness * searched < _CLEAR and not (layout.small or data.masked)
-    further = coded if clear else first
-    passes = np.array([opening * refined, rounds * (searched if warm else 1)])
-    sent = 5.5 * layout.columns + width * passes @ (np.array([first, further]) / 8 + 20 * width)
-    return _Work(rounds, sent, min(items.sum() / layout.columns, 1), refined)
-
-
-def searched_share(layout: Layout) -> float:
-    """Of the directions, those that a private night's further rounds refine."""
-    return min(_SEARCHED, layout.width - layout.k + 2, layout.width) / layout.width
+    if not layout.small:
+        items = items * (picks >= max(_LEAST_PICKS[0], _LEAST_PICKS[1] * width))
+    masked = data.masked or (data.private_sites > 2 and loudness > _CHEAP[not layout.small])
+    bits = _NOISED_BITS * items.sum()
+    if masked:
+        bits = items @ (_MASKED_BITS[0] + _MASKED_BITS[1] * np.log2(picks + 8))
+    small = (OPENING_PASSES[warm] + rounds) * _PASS_BYTES + _CHECK_BYTES + 4 * width * width
+    sent = _ITEM_BYTES * layout.columns + directions * bits / 8 + small
+    return _Work(rounds, sent, min(items.sum() / layout.columns, 1))
 
 
 def usual_rounds(settings: SolverSettings, warm: bool, private: bool) -> int:
@@ -167,7 +140,7 @@ def usual_rounds(settings: SolverSettings, warm: bool, private: bool) -> int:
     if settings.rounds is not None:
         return settings.rounds
     if private:
-        return 2 if warm else 5
+        return 1 if warm else 8
     return _TEXTBOOK_ROUNDS if settings.method == "textbook" else 2 if warm else 4
 
 

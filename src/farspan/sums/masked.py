@@ -5,20 +5,16 @@ are integers on a common grid, and wrap around, so a masked part is uniformly ra
 cancel exactly. Every site takes part in every job, so none can drop out.
 """
 
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Sequence
+from copy import copy
 
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
 from farspan.arrays import Array
-from farspan.codec.exact import pack
-from farspan.dataflow.blocks import Block, Deferred
-from farspan.dataflow.messages import Channel, Message, Split, exchange
-from farspan.dataflow.site import Site
+from farspan.dataflow.messages import Message
 from farspan.errors import Refused
-from farspan.keystream import Key
-
-MOST_BITS = 16
+from farspan.keystream import Key, Label
 
 
 def public_key(private: Key) -> bytes:
@@ -27,10 +23,10 @@ def public_key(private: Key) -> bytes:
 
 
 class Masks:
-    """A site's masks for one sum, given all sites' public keys in their order.
+    """A site's masks, given all sites' public keys in their order.
 
-    A mask must never cover two different values. So each site must have another private key for
-    each other value of its part, and every mask depends on all of the keys.
+    A mask must never cover two different values. So each site must have another private key in
+    each other job, every mask depends on all of the keys, and each sum derives its own.
     """
 
     def __init__(self, private: Key, public: Sequence[bytes], place: int) -> None:
@@ -45,77 +41,48 @@ class Masks:
             raise Refused(f"a site's key for masks is malformed: {error}") from error
         self._place = place
 
-    def cover(self, strip: int, integers: Array) -> Array:
-        """Add the masks to unsigned integers, in place."""
+    def derive(self, *labels: Label) -> "Masks":
+        """Other masks for each other run of labels, which all sites must give alike."""
+        derived = copy(self)
+        derived._pairs = [(key.derive(*labels), other) for key, other in self._pairs]
+        return derived
+
+    def covered(self, part: int, integers: Array, bits: Array) -> Array:
+        """The low `bits[i]` bits of each masked integer in line i, one plane after another."""
+        order, counts, dtype = _planes(bits)
+        lines = integers[order].astype(dtype)
         for key, other in self._pairs:
-            mask = key.derive(strip).integers(integers.shape, integers.dtype)
-            (np.add if self._place < other else np.subtract)(integers, mask, out=integers)
-        return integers
+            mask = key.derive(part).integers(lines.shape, dtype)
+            (np.add if self._place < other else np.subtract)(lines, mask, out=lines)
+        planes = [np.zeros(0, np.uint8)]
+        for bit, count in enumerate(counts):
+            if not bit % 8:
+                byte = (lines[:count] >> bit).astype(np.uint8)
+            planes.append(np.packbits(byte[:count] & 1 << bit % 8))
+        return np.concatenate(planes)
 
 
-def _planes(bits: Array) -> tuple[Array, list[int]]:
-    """The lines from the widest down, and how many of them have each bit."""
-    return np.argsort(-bits, kind="stable"), [int((bits > bit).sum()) for bit in range(bits.max())]
+def _planes(bits: Array) -> tuple[Array, list[int], np.dtype[np.unsignedinteger]]:
+    """The lines from the widest down, how many of them have each bit, and a type for them."""
+    most = int(bits.max(initial=0))
+    counts = [int((bits > bit).sum()) for bit in range(most)]
+    return np.argsort(-bits, kind="stable"), counts, np.min_scalar_type((1 << most) - 1)
 
 
-def packed(integers: Array, bits: Array) -> Array:
-    """The low `bits[i]` bits of each uint16 in line i, one plane after another."""
-    order, counts = _planes(bits)
-    lines = integers[order]
-    halves = lines.astype(np.uint8), (lines[: sum(counts[8:9])] >> 8).astype(np.uint8)
-    planes = (halves[bit // 8][:count] & 1 << bit % 8 for bit, count in enumerate(counts))
-    return np.concatenate([np.packbits(plane) for plane in planes])
-
-
-def unpacked(message: Message, bits: Array, width: int) -> Array:
-    """The inverse of `packed`."""
-    order, counts = _planes(bits)
-    ends = np.cumsum([-(-count * width // 8) for count in counts])
-    planes = np.split(message.arrays(("u1", int(ends[-1])))[0], ends[:-1])
-    halves, integers = (
-        np.zeros((2, len(bits) * width), np.uint8),
-        np.empty((len(bits), width), "u2"),
-    )
-    for bit, (count, plane) in enumerate(zip(counts, planes, strict=True)):
-        own = np.unpackbits(plane, count=count * width)
-        halves[bit // 8, : len(own)] |= own * np.uint8(1 << bit % 8)
-    integers[order] = (halves[0] + halves[1] * np.uint16(256)).reshape(-1, width)
-    return integers
-
-
-def masked_exchange(
-    site: Site,
-    kinds: tuple[str, str],
-    round: int,
-    split: Split,
-    own: Block,
-    masks: Masks,
-    grid: Callable[[int], tuple[Array, Array]],
-    answer: Callable[[int, Array], Awaitable[bytes]],
-) -> tuple[Channel, Channel]:
-    """Like `exchange`, where each strip's owner answers to the float32 total.
-
-    `grid(strip)` is each line's step and bits. A total that needs more bits wraps around.
-    """
-
-    def encode(strip: int, make: Deferred) -> bytes:
-        steps, bits = grid(strip)
-        integers = np.rint(make() / steps.astype(np.float32)[:, None]).astype(np.int64)
-        return pack(packed(masks.cover(strip, integers.astype(np.uint16)), bits), compress=False)
-
-    def add_up(strip: int, messages: list[Message]) -> Array:
-        steps, bits = grid(strip)
-        total = np.zeros((len(bits), own.width), np.uint16)
-        for message in messages:
-            total += unpacked(message, bits, own.width)
-        spare = (MOST_BITS - bits).astype(np.int16)[:, None]
-        signed = total.view(np.int16) << spare >> spare
-        return np.asarray(signed * steps.astype(np.float32)[:, None])
-
-    async def send(strip: int) -> bytes:
-        return await site.compute(encode, strip, await own.part(strip))
-
-    async def combine(strip: int, messages: list[Message]) -> bytes:
-        return await answer(strip, await site.compute(add_up, strip, messages))
-
-    return exchange(site, kinds, round, split, send, combine)
+def unmasked(messages: Sequence[Message], bits: Array, width: int) -> Array:
+    """The int64 total of what all sites have `covered`. One that needs more bits wraps around."""
+    order, counts, dtype = _planes(bits)
+    ends = np.cumsum([0, *(-(-count * width // 8) for count in counts)])
+    total = np.zeros(len(bits) * width, dtype)
+    for message in messages:
+        (data,) = message.arrays(("u1", int(ends[-1])))
+        for low in range(0, len(counts), 8):
+            byte = np.zeros(counts[low] * width, np.uint8)
+            for bit, count in enumerate(counts[low : low + 8], low):
+                plane = np.unpackbits(data[ends[bit] : ends[bit + 1]], count=count * width)
+                byte[: len(plane)] |= plane * np.uint8(1 << bit % 8)
+            total[: len(byte)] += byte.astype(dtype) << low
+    lines = np.empty((len(bits), width), np.int64)
+    lines[order] = total.reshape(-1, width)
+    spare = (64 - bits.astype(np.int64))[:, None]
+    return np.asarray(lines << spare >> spare)

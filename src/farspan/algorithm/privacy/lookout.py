@@ -1,151 +1,141 @@
-"""Trends in rows of usual length, which show in no residual, nor in the mean if their signs cancel.
+"""Trends outside the directions, which show in no residual.
 
-Each site finds its strongest directions outside the components, and tells only their variances.
-Their sum over sites is far above what the pooled rows have there, as each site's lean to its own
-rows. So a version keeps them from the last job that searched well, and a night goes by their rise.
+The rows' Gram matrix on some fixed random probes shows any strong direction outside, as one large
+eigenvalue. All weaker ones blur that, but they change little in a night. So a version keeps the
+matrix of the last job that searched, and a night goes by what has risen since. The eigenvectors
+tell where scouts should start. Long rows have a matrix of their own, as they need far more noise.
 """
 
-from functools import partial
+import math
 from typing import NamedTuple
 
 import numpy as np
 
-from farspan.algorithm.job import Job, Source
-from farspan.algorithm.privacy import dose, lines, noise, outside, sizes, spikes
-from farspan.algorithm.privacy.noise import Trail
-from farspan.algorithm.privacy.pace import Pace
-from farspan.algorithm.privacy.price import Price, dearness
-from farspan.algorithm.privacy.sizes import Guard
-from farspan.algorithm.rounding import EXACT, Precision
-from farspan.algorithm.rows import Rows
-from farspan.arrays import Array
-from farspan.codec.exact import pack
-from farspan.dataflow.blocks import Block, Deferred, cached
-from farspan.dataflow.messages import Message, pooled
-from farspan.specs import Outside
+from farspan.algorithm.privacy import bounded, estimate
+from farspan.algorithm.privacy.estimate import Estimate
+from farspan.algorithm.privacy.passes import Dose, Frame
+from farspan.algorithm.privacy.strips import Strips
+from farspan.algorithm.probes import fixed_probes
+from farspan.arrays import Array, reciprocal
+from farspan.dataflow.blocks import Block, inner, mapped, mixed
+from farspan.specs import Lookout
 
-_WIDTH, _STEPS = 28, 5  # directions, and products with them
-_TOLD, _KEPT = 14, 3  # variances that leave a site, and that a version keeps
-_WHOLE = 0.9  # of the rows. Longer ones are scaled down, and left to `spikes`.
-# The figures name no item, so their noise is a part of the square of such a row. It grows with the
-# paid noise once that is this large.
-_COVER, _DILUTION = 0.25, 500
-_LEFT = 0.25  # of a rise, after a hunt that has found its trend
-_WORTH = 1.5  # times the job's loss: what trends may add before the job hunts for them
-_RISEN, _ELSEWHERE = (
-    1.08,
-    0.3,
-)  # of a site's figure: a rise, and what another site's trend has there
-_CHANCE, _MASKED = 1.05, 1.5  # factors on the earlier sum, and on a rise, whose start that hides
+PROBES, SCOUTS = 60, 8
+_MOST_MU_SQUARED = 10  # of a matrix, in which a row of one large value would show its item
+_PROBED_LENGTH = 1.15  # the most that the probes are likely to show of a row, over its length
+_EDGE = 2.25  # deviations of a matrix's other eigenvalues, beyond which one stands out
+_RISEN, _BLURRED = (0.1, 0.25), 0.8  # of the weakest component: a rise, and the blur that hides one
+_SCOUT_BIAS = 10.0  # as `passes.BIAS`. A trend in a few long rows needs high caps.
+PASSES, _FORGOTTEN, _HOPELESS = 4, 2, 0.5  # of a search; the last is of the weakest component
 
 
-class Watch(NamedTuple):
-    """What a job has seen outside the components: its parent's at first, and then its own."""
+class Probes:
+    """Random signs over the root of their number, the same in every job."""
 
-    kept: Outside | None = None
-    figures: Array = np.zeros((0, _TOLD))  # each site's
-    unseen: float = 0.0  # the share of the variance that new trends may add
-    hunting: bool = False
+    def __init__(self, strips: Strips) -> None:
+        self._strips = strips
+        signs = fixed_probes(strips.rows, "probes", PROBES)
+        self.w = mapped(PROBES, lambda s, a: a[strips.places(s)] / PROBES**0.5, signs.strips)
+        self.scores = signs.scores
 
-    @staticmethod
-    async def of(
-        rows: Rows, guard: Guard, job: Job, source: Source, trail: Trail, parent: lines.Inherited
-    ) -> "Watch":
-        """Looks outside a night's parent."""
+    async def outside(self, frame: Frame) -> Block:
+        """The scores of what each row has outside the frame."""
+        along = await self._strips.sum(lambda _, w, p: inner(w, p.astype("f4")), frame.w, self.w)
+        mix = np.vstack([np.eye(PROBES) / PROBES**0.5, -frame.mix @ along])
+        return mixed([self.scores, *frame.scores], mix)
 
-        async def part(strip: int) -> Deferred:
-            return partial(np.asarray, (await parent(rows.layout.span(strip))).components)
+    async def gram(self, scores: Block, length: float, exposure: float) -> tuple[Array, float]:
+        """Of scores up to that length, and the deviation of its noise."""
+        strips, outlet = self._strips, self._strips.outlet
+        sums = bounded.squares(strips.site, strips.name("sketch"), strips.shards, scores, length)
+        exposure = min(exposure, _MOST_MU_SQUARED / outlet.breadth)
+        packed, deviation, _ = await outlet.small("variance", sums, exposure)
+        return bounded.triangle(packed), deviation / math.sqrt(2)
 
-        old = await source.parent_solution()
-        if old.outside is None or set(old.outside.sites) != set(rows.site.sites):
-            return Watch()
-        values = np.ldexp(old.explained_variance, 2 * rows.columns.exponent) * rows.columns.rows
-        now = await _outside(rows, guard, job, trail, 0, Block(len(values), part))
-        before = np.array([old.outside.sites[site] for site in rows.site.sites])
-        unseen = _unseen(now[:, :_KEPT] / _weakest(values), before, values, False)
-        affordable = Pace(job, rows.columns).hunt_exposure(_weakest(values)) > 0
-        return Watch(old.outside, now, unseen, affordable and unseen > _WORTH * job.settings.loss)
 
-    async def after(self, rows: Rows, guard: Guard, job: Job, state: lines.State) -> "Watch":
-        """Once the passes have ended. The averaging loop cannot hunt, and keeps nothing."""
-        k, old, sites = job.model.k, self.kept, rows.site.sites
-        if dose.width(job) == job.columns:
-            return Watch()
-        if old and self.unseen <= _WORTH * job.settings.loss and not state.spares:
-            return self
-        w = state.basis.strips(state.ritz.mix[:, :k])
-        w = cached(rows.site, "lookout's components", rows.split.holders, w)
-        figures = await _outside(rows, guard, job, state.trail, 1, w)
-        w.drop()
-        if state.spares:
-            return Watch(None, figures)
-        values, spares = np.split(state.ritz.values, [k])
-        now, spares = (
-            a[..., :_KEPT] / _weakest(values) for a in (figures, np.pad(spares, (0, _KEPT)))
+class Sight(NamedTuple):
+    """What lies outside a frame."""
+
+    now: Lookout
+    rises: Array  # the sums of squares that some directions have gained, from the largest down
+    crowds: Array  # those that long rows have along some directions
+    starts: Array  # mixes of the probes that lean towards all those
+    blurred: float  # a rise that other changes may hide
+
+    def is_alarming(self, values: Array, k: int) -> bool:
+        """Whether a direction outside a frame of those values may now be among its first k."""
+        weakest = values[k - 1]
+        gap = np.clip(weakest - values[-1], _RISEN[0] * weakest, _RISEN[1] * weakest)
+        return bool(self.rises[0] > gap or self.blurred > _BLURRED * weakest)
+
+
+def _spikes(matrix: Array) -> tuple[Array, Array, float]:
+    """The strengths and eigenvectors of what stands out of a random matrix, and the rest's blur."""
+    values, vectors = (a[..., ::-1] for a in np.linalg.eigh(matrix))
+    values = values - np.median(values)
+    blur = 1.24 * float(np.median(abs(values)))  # of a semicircle, whose radius is twice that
+    top = values[:SCOUTS]
+    strengths = (top + np.sqrt((top * top - 4 * blur * blur).clip(0))) / 2
+    return strengths * (top > _EDGE * blur), vectors, blur
+
+
+async def look(
+    strips: Strips, probes: Probes, frame: Frame, old: Lookout | None, exposure: float
+) -> Sight:
+    """`old` is what the last search left, if these probes can be compared with it."""
+    unit, places = strips.n * strips.scale**2, np.tril_indices(PROBES)
+    long = old.long * strips.scale if old else strips.shape.long
+
+    def beyond(_: int, scores: Array) -> Array:
+        squares = np.square(bounded.row_lengths(scores))
+        return np.asarray(scores * np.sqrt(1 - long * long / squares.clip(long * long))[:, None])
+
+    outside = await probes.outside(frame)
+    longest = _PROBED_LENGTH * strips.shape.longest
+    usual, noise = await probes.gram(outside, long, exposure * (0.6 if old else 0.25))
+    rest, _ = await probes.gram(
+        mapped(PROBES, beyond, outside), longest, exposure * (0.4 if old else 0.75)
+    )
+    squares = np.array([usual[places], rest[places]]) / (unit * strips.survey.row_bound**2)
+    kept = squares.astype("<f4").tobytes()
+    now = Lookout(
+        long / strips.scale, strips.survey.row_bound, strips.rows.layout.strip_width, kept
+    )
+    crowds = _spikes(rest)[0]
+    if old:
+        before = np.frombuffer(old.squares, "<f4").reshape(2, -1, 1) * (unit * old.unit**2)
+        earlier = [bounded.triangle(each) for each in before]
+        growth = float(np.clip(np.trace(usual) / (np.trace(earlier[0]) or 1), 0.5, 2))
+        usual, rest = usual - growth * earlier[0], rest - growth * earlier[1]
+    found = [_spikes(each) for each in (usual, rest, usual + rest)]
+    rises = np.max([strengths for strengths, *_ in found], axis=0)
+    starts = np.hstack([vectors[:, :3] for _, vectors, _ in found[:2]])
+    blurred = 2 * math.sqrt(max(found[0][2] ** 2 - 3 * PROBES * noise * noise, 0))
+    return Sight(now, rises, crowds, starts, blurred)
+
+
+async def search(
+    strips: Strips, probes: Probes, frame: Frame, sight: Sight, exposure: float
+) -> Estimate:
+    """Scouts, after some narrow passes outside the frame, each of that exposure."""
+    items, width = strips.items, min(SCOUTS, strips.job.columns - strips.m)
+    news = items.news * reciprocal(np.sqrt(np.square(items.news).sum(keepdims=True)))
+
+    def start(strip: int, signs: Array) -> Array:
+        """Two follow the items whose masses have risen."""
+        risen = strips.of(news, strip)[:, None]
+        both = np.hstack([risen, risen * signs[:, :1]])
+        return np.hstack([signs @ sight.starts, both], dtype=np.float32)[:, :width]
+
+    scouts = await estimate.fresh(strips, mapped(width, start, probes.w), frame)
+    least = _HOPELESS * frame.values[strips.k - 1]
+    for number in range(PASSES):
+        scouts = scouts._replace(
+            frame=scouts.frame._replace(values=scouts.frame.values.clip(least))
         )
-        new = Outside(dict(zip(sites, now.tolist(), strict=True)), spares.tolist())
-        if old is None:
-            return Watch(new, figures)
-        # What the spares have gained, the job knows of.
-        shares = np.array(rows.columns.site_rows) / rows.columns.rows
-        before = np.array([old.sites[site] for site in sites])
-        before += np.outer(shares, (spares - old.spares).clip(0))
-        unseen = _unseen(now, before, values, True)
-        found = unseen <= max(job.settings.loss / 2, _LEFT * self.unseen * self.hunting)
-        return Watch(new if found else old, figures, unseen)
-
-    def cost(self, price: Price, rows: int) -> float:
-        """With what lies outside. A dear job's weakest components may miss whole directions.
-
-        A site's figures are lowered by the most that leaning to its own rows adds, and their sum
-        by how far the sites differ along the components.
-        """
-        lean = max(price.trace - price.values.sum(), 0) / rows
-        own = np.square((np.sqrt(self.figures.clip(0)) - np.sqrt(lean)).clip(0))
-        others = own.sum(axis=0) / price.unevenness
-        gain = spikes.gain(price.values, others, 0 * price.values) * dearness(price.cost)
-        beyond = gain / (price.values.sum() + gain or 1)
-        return float(min(price.cost + (1 - price.cost) * beyond + self.unseen, 1))
-
-
-def _weakest(values: Array) -> float:
-    return float(max(values.min(), 1e-9 * values.max()) or 1)
-
-
-async def _outside(rows: Rows, guard: Guard, job: Job, trail: Trail, round: int, w: Block) -> Array:
-    """Each site's largest sums of squares outside the orthonormal `w`."""
-    site, cap = rows.site, sizes.accompanied(guard.survey.lengths, _WHOLE)
-    own, digest = await _searched(rows, guard, round, w, cap)
-    outlet = await trail.outlet("outside", noise.lookout_exposure(job), round, digest)
-
-    async def send() -> bytes:
-        cover = _COVER * cap * cap * max(outlet.sigma / _DILUTION, 1)
-        return pack(outlet.noised("outside", own, cover).astype(np.float32))
-
-    async def answer(messages: list[Message]) -> bytes:
-        return pack(np.array([message.arrays(("f4", _TOLD))[0] for message in messages], "f8"))
-
-    answered = await pooled(site, ("outside", "outsides"), round, send, answer)
-    return answered.arrays(("f8", len(site.sites), _TOLD))[0]
-
-
-def _unseen(now: Array, before: Array, values: Array, fair: bool) -> float:
-    """The share of the variance that trends may add to the `values`.
-
-    `now` and `before` are what `_outside` gave, over the last value. No trend is above their sum
-    over sites. If it is to be `fair`, what has risen at one site alone is taken to live there.
-    """
-    weakest = np.sort(values)[:_KEPT].clip(_weakest(values)) / _weakest(values)
-    risen = now > _RISEN * before
-    most = np.where(risen | (risen.sum(axis=0) > 1) | (not fair), now, _ELSEWHERE * now).sum(axis=0)
-    rises = _MASKED * (now - _CHANCE * before.clip(0)).sum(axis=0)
-    gain = np.minimum(most[: len(weakest)] - weakest, rises[: len(weakest)]).clip(0).sum()
-    return float(gain / (values.sum() / _weakest(values) + gain or 1))
-
-
-async def _searched(rows: Rows, guard: Guard, round: int, w: Block, cap: float) -> list[Array]:
-    """The site's own figures, and a digest of `w`."""
-    precision = EXACT if rows.layout.textbook else Precision("int8", 12)
-    search = outside.Search(rows, guard, w, lambda own: sizes.weights(own.lengths, cap), precision)
-    values, digest = await search.run(f"lookout {round}", _WIDTH, _STEPS)
-    return [values[:_TOLD], digest]
+        dose = Dose(exposure, 2 * exposure, width, _SCOUT_BIAS, 0.02)
+        step = await estimate.stepped(strips, scouts, dose, True, number < _FORGOTTEN)
+        scouts = await estimate.settled(strips, step, False, frame)
+        if number >= 2 and step.values[0] < least:
+            break
+    return scouts

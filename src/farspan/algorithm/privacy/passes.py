@@ -1,283 +1,209 @@
-"""One pass: the only way in which a private job's products leave a site.
+"""One pass: the rows times their scores on some directions, as a release.
 
-The sites agree on a cap for each direction, and scale down any row that would add more than that
-to an item's line. Each sends its residual with noise, and the strip's owner answers with as much of
-the total as stands above the noise. Lines are in units in which chance gives one the variance of
-its item's spread: a direction's loadings times sqrt(rows * value).
+A row whose part would be over the pass's cap counts for less. A low cap makes the most of each row
+against the noise, and a high one biases less, so a released histogram of the parts picks it.
 """
 
-from collections.abc import Awaitable, Callable
-from functools import partial
+import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
 
-from farspan.algorithm.privacy import caps, dose, sizes
-from farspan.algorithm.privacy.noise import CAPS_SHARE, Trail
-from farspan.algorithm.privacy.scores import Chunks, Scores
-from farspan.algorithm.privacy.sizes import Guard
-from farspan.algorithm.rounding import COARSE, EXACT, Precision
-from farspan.algorithm.rows import Rows
+from farspan.algorithm.privacy import bounded
+from farspan.algorithm.privacy.histograms import Histogram, histograms
+from farspan.algorithm.privacy.release import Route
+from farspan.algorithm.privacy.strips import Strips
 from farspan.arrays import Array
-from farspan.codec import lossy
-from farspan.codec.exact import pack
-from farspan.codec.matrices import mirrored
-from farspan.dataflow.blocks import Block, Deferred, inner, mixed
-from farspan.dataflow.messages import Channel, Message, exchange, expect
-from farspan.dataflow.parts import total
-from farspan.kernels.dense import column_squares
-from farspan.kernels.gaussian import add_gaussian
-from farspan.sums.masked import MOST_BITS, Masks, masked_exchange
+from farspan.dataflow.blocks import Block, combine, mapped, mixed
 
-# A low cap makes the most of each row against the noise, and a high one biases less.
-_UNCAPPED = 0.25, 0.8, 0.999  # the least share of rows to leave whole, in a residual, and the most
-_AFFORDABLE = 0.01, 0.1  # noise before shrinking: in all directions, and in one with heavy tails
-_NARROW = 64  # directions
-_FINE = Precision("int8", 12)  # capped scores may be far shorter than their bound
-_COARSE_COST = 0.06  # ten times its share of what chance gives a product
-_GRID, _CODING = 0.8, 0.4  # of a site's noise: a masked part's step, and a coded part's error
-_MOST_CODING, _CODING_COST = 0.4, 0.25  # of an item's chance size, and of the job's loss
-_OPENING_ERROR = 0.3  # of a site's part in a large job's first pass
-_CODED_AWAY = 0.29  # of the noise's variance: the codec rounds towards zero
-_ANSWER_ERROR = 0.3
-_NOISE_RANGE = 4.5  # deviations, in a masked total
-_FINEST = 2.0**-40
+# About the cost of a cap, over the square of the share of the variance that it takes. It is more
+# where a usual item's spread nears the components. Where noise is loud, low caps recommend best.
+BIAS, _FLAT_BIAS, _LOUD_BIAS = 0.2, 6.0, 0.01
+_CAPS, _SUMS, _INSIDE = 0.02, 0.02, 0.02  # shares of a pass's exposure
+_LOWEST_CAP = 0.25  # a quantile
+_FREE = 0.05  # of the job's loss: noise that costs less than this is raised
+_CHEAP, _BULKY_CHEAP = 0.1, 4  # the same, of noise that is not worth the bytes of masks
+_ROUNDING, _MOST_ROUNDING = 0.05, 0.16  # of the loss, and of what chance gives a line
+_UNEVEN, _MARGIN = 0.2, 1.5  # of a direction: what the cap may take beyond the usual, and a factor
+_FLATTEST = 30
+_LEVELLING = 5  # the bias of a low cap grows less than with that square
+_SURE = 3  # deviations
+_TAILS = 5  # deviations of a mass
 
 
-class Plan(NamedTuple):
-    """Of one pass, for some orthonormal directions."""
+class Frame(NamedTuple):
+    """Orthonormal directions, [strips] @ mix, and about their sums of squares."""
 
-    number: int
-    w: Block
-    scores: Scores
+    strips: list[Block]
+    scores: list[Block]
+    mix: Array
     values: Array
-    residual: bool  # whether to sum only what lies outside the directions, as if no row were capped
-    sigma: float
-    masked: bool
-    components: int = 0  # how many of the first directions are components in their turn
 
     @property
-    def kind(self) -> str:
-        """Of the owners' answers."""
-        return "step" if self.residual else "total"
+    def w(self) -> Block:
+        """The directions."""
+        return mixed(self.strips, self.mix)
+
+    @property
+    def z(self) -> Block:
+        """The rows' scores on them."""
+        return mixed(self.scores, self.mix)
+
+    def white(self, rows: int) -> Block:
+        """The scores, over their deviations."""
+        return mixed(self.scores, self.mix / np.sqrt(self.values / rows))
+
+    def largest(self, strips: Strips) -> float:
+        """About the length of the longest white scores that a row may have."""
+        return strips.shape.longest / math.sqrt(self.values.min() / strips.n)
+
+    def drop(self) -> None:
+        """Free what is cached for them."""
+        for block in [*self.strips, *self.scores]:
+            block.drop()
 
 
-class Caps(NamedTuple):
-    """What the sites have agreed on."""
+class Dose(NamedTuple):
+    """Of one pass."""
 
-    caps: Array  # on a row's scores, in their deviations, times its amplitude
-    kept: Array  # the share of the variance that is left under them
-    reach: float  # the most of its cap that an item's rows are likely to add to one value
-    keys: Array
-
-
-class Total(NamedTuple):
-    """The owners' answers."""
-
-    lines: Block
-    errors: Block  # of width 1
-    noise: Array  # the deviation in each column, before the owners refined it
+    exposure: float
+    horizon: float  # the exposure of all passes that are likely to be averaged with it
+    judged: int  # how many of the first directions matter
+    bias: float = BIAS
+    slack: float = 0.0  # a share of the variance that the directions are likely to miss anyway
 
 
-Refine = Callable[[int], Awaitable[Callable[[Array, Array], tuple[Array, Array, Array]]]]
-"""For a strip: from its total and `Total.noise`, the lines, their usual sizes, and `errors`."""
+class Product(NamedTuple):
+    """The centred rows' product with their capped scores is w @ inside + rest."""
+
+    inside: Array
+    rest: Block
+    variances: Callable[[int], Array]  # of the noise on each line of that
+    divisors: Array  # of the white scores' columns
+    kept: float  # about the share of the variance that the cap leaves
+    cost: float  # about that of the noise, once it is averaged over the horizon
 
 
-async def summed(rows: Rows, guard: Guard, trail: Trail, plan: Plan, refine: Refine) -> Total:
-    """The sum of the sites' products with the directions. The pass must have been paid for."""
-    site, columns, name, width = rows.site, rows.columns, f"pass {plan.number}", plan.w.width
-    expect(site, "masked" if plan.masked else "residual", plan.number, rows.split)
-    deviations = np.sqrt(plan.values / columns.rows)
-    chance = columns.trace / columns.rows / plan.values.min()
-    coarse = _COARSE_COST * chance < rows.layout.settings.loss and not rows.layout.small
-    precision = EXACT if rows.layout.textbook else COARSE if coarse else _FINE
-    agreed = await _agree(rows, guard, trail, plan, deviations)
-    scores = plan.scores.over(deviations * agreed.caps)._replace(
-        arithmetic="int16" if coarse else "plain"
+def flatness(values: Array, judged: int) -> float:
+    """About how many times as much an error of the first directions costs for their near rivals."""
+    mean = values[:judged].mean()
+    return float(mean / max(mean - values[-1] * (judged < len(values)), mean / _FLATTEST))
+
+
+def cheapest(
+    parts: Histogram, power: float, cost: Callable[[Array], Array], bias: float
+) -> tuple[float, float]:
+    """The cap whose noise and bias cost least, and the share of the variance that it leaves.
+
+    `cost` is that of the noise, given each cap over that share. `power` is as in `Histogram.lost`.
+    """
+    heights = parts.heights
+    caps = heights[(heights >= parts.quantile(_LOWEST_CAP)) & (heights <= parts.highest())]
+    lost = parts.lost(caps, power)
+    best = int(np.argmin(cost(caps / (1 - lost)) + bias * lost * lost / (1 + _LEVELLING * lost)))
+    return float(caps[best]), float(1 - lost[best])
+
+
+async def _capped(strips: Strips, frame: Frame, dose: Dose) -> tuple[Block, Array, float, float]:
+    """The scores for a pass, by how much each column of the white ones was divided for that, the
+    cap, and the share of the variance that it leaves.
+
+    A direction that lives in a few rows has large scores there, and the cap would take most of it.
+    Its column is made smaller instead, which costs noise in that column alone.
+    """
+    outlet, shape, n, width = strips.outlet, strips.shape, strips.n, len(frame.values)
+    name, judged = strips.name("caps"), frame.values[: dose.judged]
+    white = strips.kept(frame.white(n), strips.rows.shard_holders)
+
+    def size(_: int, z: Array, sizes: Array) -> Array:
+        reach = strips.lines.reach(sizes, shape.breadth, shape.least)
+        return np.asarray(bounded.row_lengths(z)[:, None] * np.c_[reach, np.ones(len(z))])
+
+    def cost(caps: Array) -> Array:
+        return strips.noise_cost(strips.noise(caps, dose.horizon), judged)
+
+    def lost(_: int, z: Array, size: Array) -> Array:
+        return np.asarray(np.square(z) * (1 - cap / size[:, :1].clip(cap)).astype(np.float32))
+
+    sized, even = mapped(2, size, white, strips.lines.sizes), np.ones(width)
+    parts, lengths = await histograms(outlet, name, strips.shards, sized, _CAPS * dose.exposure)
+    if not parts.counts.any():
+        return white, even, shape.reach * math.sqrt(width), 1.0
+    bias = dose.bias + _FLAT_BIAS * min(strips.usual_spread / judged.min(), 0.5)
+    power, parts = parts.power(lengths), parts.extended(shape.longest * frame.largest(strips))
+    cap, kept = cheapest(parts, power, cost, _LOUD_BIAS if strips.loud else bias)
+    if strips.loud or (1 - kept) * width < _UNEVEN:
+        return white, even, cap, kept
+    bounds = 1, lengths.highest() ** 2
+    blocks = strips.ones(), mapped(width, lost, white, sized)
+    sums = bounded.outer(strips.site, f"losses of {name}", strips.shards, *blocks, bounds)
+    (losses,), deviation, _ = await outlet.small("caps", sums, _CAPS / 2 * dose.exposure)
+    usual = float(np.median(losses))
+    shares = (n - losses + _SURE * deviation) / max(n - usual, n / 10)
+    if not (few := shares < 1 - _UNEVEN).any():
+        return white, even, cap, kept
+    divisors = np.where(few, _MARGIN / shares.clip(0.1), 1)
+    scores = mixed([white], np.diag(1 / divisors))._replace(drop=white.drop)
+    return scores, divisors, cap, max(kept, min(1 - usual / n, 1))
+
+
+async def product(strips: Strips, frame: Frame, dose: Dose) -> Product:
+    """It spends the dose's exposure, or less where more noise is nearly free."""
+    rows, outlet, shape, name = strips.rows, strips.outlet, strips.shape, strips.name("pass")
+    site, shards, values, width = rows.site, strips.shards, frame.values, len(frame.values)
+    loss, judged = strips.job.settings.loss, values[: dose.judged]
+    white, divisors, cap, kept = await _capped(strips, frame, dose)
+    bare = strips.noise(np.array([cap / kept]), dose.exposure, False)
+    loss /= flatness(values, dose.judged)
+    exposure = dose.exposure * min(strips.unshrunk_cost(bare[0], judged) / (_FREE * loss), 1)
+    if rows.layout.small:
+        dear = strips.unshrunk_cost(bare[0], judged) > _CHEAP * loss
+    else:
+        dear = (
+            strips.noise_cost(bare * dose.exposure / dose.horizon, judged)[0] > _BULKY_CHEAP * loss
+        )
+    masked = outlet.must_mask or (outlet.may_mask and dear)
+
+    sums, scores = strips.lines.capped(name, white, cap, shape.breadth, shape.least)
+    longest = cap / shape.least
+    summed = bounded.outer(site, f"centring of {name}", shards, strips.ones(), scores, (1, longest))
+    centring = await outlet.small("gram", summed, _SUMS * dose.exposure, masked)
+    inside = np.diag(kept * np.sqrt(strips.n * values) / divisors)
+    own = inside / len(site.sites)
+    if not masked:  # a site's own product is far from its even share, which would take more bits
+        bounds = longest / 2, longest / 2
+        gram = bounded.outer(site, f"gram of {name}", shards, white, scores, bounds)
+        total, _, own = await outlet.small("gram", gram, _INSIDE * dose.exposure, masked)
+        inside, own = (a * (np.sqrt(values / strips.n) * divisors)[:, None] for a in (total, own))
+
+    def forecast(strip: int, w: Array) -> Array:
+        centre = rows.columns.centre(strip)[strips.places(strip)]
+        return np.asarray(combine([lambda: w], own) + np.outer(centre, centring.share))
+
+    def spans(strip: int, own: Array) -> Array:
+        mass = strips.of(strips.items.mass, strip).clip(0) + _TAILS * strips.items.noise
+        count = np.minimum(mass * (strips.scale / shape.reach), strips.n * sums.scales(strip)[:, 0])
+        return np.asarray((count * cap + abs(own).max(axis=1) * len(site.sites))[:, None])
+
+    def tolerated(strip: int) -> Array:
+        even = _ROUNDING * max(loss, dose.slack) / strips.unshrunk_cost(1, judged)
+        chance = _MOST_ROUNDING * strips.of(strips.spreads, strip)[:, None]
+        errors = np.maximum(np.minimum(even, chance), even * (dose.slack > loss))
+        return np.asarray(np.sqrt(errors * 12 / len(site.sites)))
+
+    known = mapped(width, forecast, frame.w)
+    step = 0.5 if rows.layout.small else 1.0
+    route = Route(rows.split, mapped(1, spans, known), known, tolerated, step)
+    exposure *= 1 - 1.5 * _CAPS - _SUMS - _INSIDE * (not masked)
+    released = await outlet.release(
+        "masked" if masked else "residual", sums, exposure, route, masked
     )
-    longest, grams = float(np.sqrt(scores.squares.max())) or 1.0, dict[int, Array]()
-    noise_key = trail.key.derive("lines", scores.mix, scores.centre, *map(np.asarray, agreed))
-    own_noise = plan.sigma * np.sqrt(dose.own_share(columns, plan.masked))
-
-    def cap(shard: int, count: int, chunks: Callable[[], Chunks]) -> Array:
-        """In the same sweep, the capped rows' Gram matrix."""
-        whole, gram = np.empty((count, width), rows.float_type), np.zeros((width, width))
-        for span, own, z in chunks():
-            weights = sizes.weights(guard.exposures(own, z), 1)
-            roots, over = np.sqrt(weights).astype(z.dtype)[:, None], np.flatnonzero(weights < 1)
-            z[over] *= roots[over]
-            if plan.residual:
-                gram += inner(z, z)
-            np.multiply(z, roots / z.dtype.type(longest), out=whole[span])
-        grams[shard] = mirrored(gram)
-        return whole
-
-    async def capped(shard: int) -> Deferred:
-        count = len((await guard.sizes(shard))[0])
-        return partial(cap, shard, count, await scores.chunks(guard, shard))
-
-    async def gram_term(shard: int) -> Deferred:
-        await product.scores.part(shard)
-        if shard not in grams:
-            await site.compute(await capped(shard))
-        return partial(np.asarray, grams[shard])
-
-    def noised(strip: int, product: Deferred, inside: Deferred | None) -> Array:
-        lines = np.ascontiguousarray(product(), np.float32)
-        if inside:
-            lines -= inside()
-        if trail.private:
-            draws = noise_key.derive(strip).integers(lines.shape, np.uint16)
-            add_gaussian(lines, draws, np.full(width, own_noise))
-        return lines
-
-    async def own_part(strip: int) -> Deferred:
-        inside = None
-        if plan.residual:
-            mix = await along() * (deviations * agreed.caps)[:, None]
-            inside = await mixed([plan.w], mix).part(strip)
-        make = await product.strips.part(strip)
-        if strip == rows.own_strips[-1]:
-            guard.idle()
-        return partial(noised, strip, make, inside)
 
     def drop() -> None:
-        product.scores.drop()
-        sent.drop()
-        grams.clear()
+        white.drop()
+        scores.drop()
 
-    factors = np.full(width, longest)
-    product = rows.loadings(name, Block(width, capped), max(rows.count, 1), precision, factors)
-    along = total(site, f"inside {name}", guard.sizes.units, gram_term, limbs=2)
-    rounding = _GRID**2 / 12 * len(site.sites)
-    if not plan.masked:
-        rounding = _CODING**2 * len(site.sites) - _CODED_AWAY * columns.private_sites
-    deviation = own_noise * np.sqrt(columns.private_sites + rounding)
-    units = (agreed.caps / (agreed.kept if plan.residual else 1)).astype(np.float32)
-
-    async def answer(strip: int, lines: Array) -> bytes:
-        finish = await refine(strip)
-        return await site.compute(lambda: _encode(*finish(lines * units, deviation * units)))
-
-    def fields(message: Message) -> list[Array]:
-        items = rows.layout.items(message.address.part)
-        return message.arrays(("i2", items), ("i1", items), ("u1", range(2**31)))
-
-    def decode(message: Message) -> Array:
-        _, octaves, coded = fields(message)
-        with message.decoding():
-            return lossy.decode(coded.tobytes(), np.ldexp(np.float32(1), octaves), width)
-
-    async def lines(strip: int) -> Deferred:
-        return partial(decode, await answers.read(strip))
-
-    async def errors(strip: int) -> Deferred:
-        message = await answers.read(strip)
-        return lambda: sizes.height(fields(message)[0])[:, None]
-
-    send = _masked if plan.masked else _coded
-    sent, answers = send(rows, trail, plan, agreed, own_noise, Block(width, own_part), answer)
-    return Total(Block(width, lines, drop), Block(1, errors), deviation * units)
-
-
-def _is_wide(rows: Rows, plan: Plan) -> bool:
-    """Whether it is a residual of many directions. Narrow passes follow up any large lines."""
-    return plan.residual and plan.w.width > max(rows.layout.k, _NARROW)
-
-
-def _encode(lines: Array, usual: Array, errors: Array) -> bytes:
-    """Each line is rounded in proportion to its usual size, so that rare items are not lost."""
-    octaves = np.frexp(usual.clip(_FINEST, 1 / _FINEST))[1].astype(np.int8)
-    scale = np.ldexp(np.float32(1), octaves)
-    lengths = np.sqrt(column_squares(lines, 1 / scale))
-    coded = np.frombuffer(lossy.encode(lines, scale, _ANSWER_ERROR * lengths), np.uint8)
-    return pack(sizes.rung(errors).astype(np.int16) & -2, octaves, coded)
-
-
-async def _agree(rows: Rows, guard: Guard, trail: Trail, plan: Plan, deviations: Array) -> Caps:
-    """The caps, which all sites need alike as each relies on the others' noise."""
-    site, columns, width = rows.site, rows.columns, plan.w.width
-    sites = columns.private_sites * dose.own_share(columns, plan.masked)
-    ample = columns.rows * plan.values / (columns.used_count * sites * plan.sigma**2)
-    share = plan.components / rows.layout.k or 1  # a turn must make up for the nights between
-    wish = caps.Wish(
-        deviations,
-        float(np.sqrt(_AFFORDABLE[0] * share * ample.mean())),
-        (_UNCAPPED[plan.residual], _UNCAPPED[-1]),
-        np.sqrt(_AFFORDABLE[1] * ample),
-    )
-    labels = plan.scores.mix, plan.scores.centre, plan.values, plan.masked
-    outlet = await trail.outlet("caps", CAPS_SHARE / plan.sigma**2, *labels)
-    proposal = await caps.proposal(rows, guard, outlet, plan.number, plan.scores, wish)
-
-    async def proposed() -> list[Array]:
-        return proposal
-
-    secret = trail.key.derive("masks")
-    numbers, keys = await caps.exchanged(site, plan.number, width, proposed, secret)
-    reach = numbers[-1] if _is_wide(rows, plan) else 1.0
-    return Caps(numbers[:width], numbers[width:-1], reach, keys)
-
-
-Answer = Callable[[int, Array], Awaitable[bytes]]
-
-
-def coding_errors(rows: Rows, plan: Plan, agreed: Caps, noise: float, strip: int) -> Array:
-    """Of each line of a site's part: under its noise, or a part of what chance gives the item."""
-    columns = rows.columns
-    chance = columns.trace / (columns.rows * plan.values.mean())
-    share = min(_MOST_CODING, np.sqrt(_CODING_COST * rows.layout.settings.loss / (chance or 1)))
-    own = columns.length(strip) / (np.median(agreed.caps) * np.sqrt(len(rows.site.sites)))
-    errors: Array = np.maximum(_CODING * noise, share * own * (not rows.layout.small))
-    return errors
-
-
-def _coded(
-    rows: Rows, trail: Trail, plan: Plan, agreed: Caps, noise: float, own: Block, answer: Answer
-) -> tuple[Channel, Channel]:
-    """Each site's part crosses by itself."""
-    site, errors = rows.site, partial(coding_errors, rows, plan, agreed, noise)
-
-    rough = _OPENING_ERROR / plan.number**2 * (not rows.layout.small and not rows.layout.inherited)
-
-    def encode(strip: int, make: Deferred) -> bytes:
-        lines, scale = make(), errors(strip)
-        lengths = np.sqrt(column_squares(lines, 1 / scale))
-        return lossy.encode(lines, scale, np.maximum(np.sqrt(len(lines)), rough * lengths))
-
-    def add_up(strip: int, messages: list[Message]) -> Array:
-        lines, scale = np.zeros((rows.layout.items(strip), own.width), np.float32), errors(strip)
-        for message in messages:
-            with message.decoding() as payload:
-                lossy.decode(payload, scale, own.width, lines, add=True)
-        return lines
-
-    async def send(strip: int) -> bytes:
-        return await site.compute(encode, strip, await own.part(strip))
-
-    async def combine(strip: int, messages: list[Message]) -> bytes:
-        return await answer(strip, await site.compute(add_up, strip, messages))
-
-    return exchange(site, ("residual", plan.kind), plan.number, rows.split, send, combine)
-
-
-def _masked(
-    rows: Rows, trail: Trail, plan: Plan, agreed: Caps, noise: float, own: Block, answer: Answer
-) -> tuple[Channel, Channel]:
-    """Only the total can be seen. An item gets the bits that its total is likely to need."""
-    site, columns = rows.site, rows.columns
-
-    def grid(strip: int) -> tuple[Array, Array]:
-        counts = np.ldexp(1.0, columns.count_bits[rows.layout.span(strip)])
-        most = np.minimum(
-            (counts + 2 * columns.count_noise) * agreed.reach / (1 + _is_wide(rows, plan)),
-            2 * columns.length(strip) * np.sqrt(columns.rows) / agreed.caps.min(),
-        )
-        most += _NOISE_RANGE * noise * np.sqrt(len(site.sites))
-        steps = np.maximum(_GRID * noise, np.ldexp(most, 1 - MOST_BITS))
-        return steps, np.minimum(np.frexp(most / steps)[1] + 1, MOST_BITS)
-
-    keys, place = [key.tobytes() for key in agreed.keys], site.sites.index(site.name)
-    masks = Masks(trail.key.derive("masks"), keys, place)
-    kinds = "masked", plan.kind
-    return masked_exchange(site, kinds, plan.number, rows.split, own, masks, grid, answer)
+    rest = Block(width, released.part, drop)
+    cost = strips.noise_cost(strips.noise(np.array([cap / kept]), dose.horizon), judged)[0]
+    return Product(inside, rest, released.variances, divisors, kept, float(cost))

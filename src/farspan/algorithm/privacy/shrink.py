@@ -1,118 +1,108 @@
-"""Takes noise back out of a sum, as a Kalman filter does. It sees only noised values."""
+"""Tells signal from noise in released values, by empirical Bayes.
 
-from itertools import combinations_with_replacement
+A line of values is taken to be normal, with a variance of its own on top of the noise's. The lines
+of a group show together how common each such variance is.
+"""
+
+import math
+from typing import NamedTuple
 
 import numpy as np
 
-from farspan.arrays import Array
-from farspan.dataflow.blocks import combine
+from farspan.arrays import Array, exp, log
 
-_SURE = 2.5  # standard errors
-_OUTSTANDING = 9  # a value's square over its variance, from which it is evidence for itself
-_OWN_EVIDENCE = 0.4
-_RARE = 4  # deviations. A line that takes in a false alarm keeps it for many nights.
-_UNKNOWN_NOISE = 0.05  # of its variance: what caps, rounding and the means' noise may add to it
-_TAKEN, _LEAST_KEPT = 0.9, 0.1  # of the noise's share of a line, and of the line
-_GUIDED, _MOST_GUIDES = 16, 256  # lines for each guide, and guides in a strip
-_BY_CHANCE = 8  # about the square of noise along the best guides
-_UNLIKE = 1e-9  # keeps powers out of the slow, subnormal range
-_FLATTENING = 5  # square roots of its mean square, by which a line is divided
-_MEDIAN_SQUARE = 0.455  # of a standard normal value
-_LEAST = 1e-6
+GROUPS = 24
+_STEPS, _LOWEST, _OCTAVES = 16, -5, 16  # of the bins of a line's mean square, over the noise's
+_BINS = _STEPS * _OCTAVES
+_ODDS = np.r_[0, np.cumprod(np.full(29, np.sqrt(2.0))) / 16]  # signal over noise
+_ROUNDS = 60
+_PLAIN, _SURE, _UNMODELLED = 0.3, 3, 0.01  # a share of signal, deviations, and a share of the noise
+_LEAST_VALUE = 0.1
+_EMPTY_START, _EMPTY_LINES = 0.8, 1.0  # the fit begins with mostly noise, and adds a line of it
 
 
-def line_errors(power: Array, expected: Array, width: int) -> Array:
-    """Each line's error, from the mean of `width` squares of it under noise of variance 1.
+def _bins(ratios: Array) -> Array:
+    fraction, exponent = np.frexp(ratios.clip(2.0 ** (_LOWEST - 1), 2.0 ** (_LOWEST + _OCTAVES)))
+    bins = (exponent - _LOWEST) * _STEPS + ((fraction - 0.5) * (2 * _STEPS)).astype(np.intp)
+    return np.asarray(bins.clip(0, _BINS - 1))
 
-    `expected` is what was believed before. Lines of which the same was believed vouch for each
-    other, and one that stands out speaks for itself.
+
+def census(ratios: Array, groups: Array) -> Array:
+    """How many lines of each group have each mean square, over their noise's. These add up."""
+    places = groups.astype(np.intp) * _BINS + _bins(ratios)
+    return np.bincount(places, minlength=GROUPS * _BINS).reshape(GROUPS, _BINS)
+
+
+class Posterior(NamedTuple):
+    """By group and bin."""
+
+    shares: Array
+    cosines: Array
+
+    @staticmethod
+    def of(counts: Array, width: int, news: bool = False) -> "Posterior":
+        """From a `census` of lines of that many values.
+
+        The fit gives noise alone a share of a percent or two. Taken for `news`, that would undo the
+        average of a hundred such views, so a small share must show in its whole group's mean.
+        """
+        octave, step = np.divmod(np.arange(_BINS), _STEPS)
+        ratios = np.ldexp(0.5 + (step + 0.5) / (2 * _STEPS), (octave + _LOWEST).astype(np.int32))
+        logs = -width / 2 * (log(1 + _ODDS) + ratios[:, None] / (1 + _ODDS))
+        likely = exp((logs - logs.max(axis=1, keepdims=True)).clip(-200))
+        priors = np.full((GROUPS, len(_ODDS)), (1 - _EMPTY_START) / (len(_ODDS) - 1))
+        priors[:, 0] = _EMPTY_START
+        for _ in range(_ROUNDS):
+            priors = priors * (counts / (priors @ likely.T) @ likely) + 1e-9
+            priors[:, 0] += _EMPTY_LINES
+            priors /= priors.sum(axis=1, keepdims=True)
+        shares, evidence = _ODDS / (1 + _ODDS), priors @ likely.T
+        shares, cosines = (priors * a @ likely.T / evidence for a in (shares, np.sqrt(shares)))
+        if news:
+            lines, spread = counts.sum(axis=1, keepdims=True).clip(1), math.sqrt(2 / width)
+            usual = np.minimum(ratios, 1 + 6 * spread + 8 / width)
+            excess = (counts * usual).sum(axis=1, keepdims=True) / lines - 1 - _UNMODELLED
+            sure = (excess - _SURE * spread / np.sqrt(lines)).clip(0)
+            shares = np.where(shares > _PLAIN, shares, np.minimum(shares, sure / (1 + sure)))
+        return Posterior(shares, cosines)
+
+    def share(self, ratios: Array, groups: Array) -> Array:
+        """The expected share of signal in each line's square."""
+        bins = _bins(ratios)
+        beyond = 1 - 1 / ratios.clip(1)
+        return np.where(bins == _BINS - 1, beyond, self.shares[groups, bins])
+
+    def cosine(self, ratios: Array, groups: Array) -> Array:
+        """The expected cosine between each line and its signal."""
+        return np.asarray(self.cosines[groups, _bins(ratios)])
+
+
+def shares(ratios: Array, groups: Array) -> Array:
+    """`Posterior.share`, for the news in single values that are all at hand."""
+    return Posterior.of(census(ratios, groups), 1, True).share(ratios, groups)
+
+
+def gram(seen: Array, noise: Array, k: int, known: int) -> tuple[Array, Array]:
+    """A Gram matrix of white scores, and the share of each entry's news that it has taken.
+
+    But for what stands out of the `noise`, the first `known` directions are taken to be
+    uncorrelated and alike. Of those, the first k are components.
     """
-    doubt, errors = np.sqrt(2 / width), np.maximum(expected, _LEAST)
-    groups = np.unique(np.frexp(errors)[1] // 2, return_inverse=True)[1]
-    sizes = np.bincount(groups)
-    for _ in range(2):
-        usual = np.minimum(power, (1 + errors) * (1 + _SURE * doubt) * 2)
-        seen, held = (np.bincount(groups, each) / sizes for each in (usual - 1, errors))
-        margin = _SURE * doubt * (1 + seen) / np.sqrt(sizes) + _UNKNOWN_NOISE
-        errors = errors * (held.clip(seen - margin, seen + margin).clip(held / 4) / held)[groups]
-    root = 1 + _RARE * doubt / 3 - doubt * doubt / 9  # Wilson and Hilferty's, of that quantile
-    beyond = np.maximum(power - (1 + errors) * root * root * root, 0)
-    credit = 1 / (1 + np.square(doubt * (1 + errors) / errors))
-    updated: Array = errors + credit * (power - beyond - 1 - errors) + beyond
-    return np.maximum(updated, errors / 4)
+    places = np.arange(width := len(seen))
+    kinds, diagonal = (places >= k) + 2 * (places >= known), np.eye(width, dtype=bool)
+    before = diagonal * max(float(np.median(seen.diagonal()[:known])), _LEAST_VALUE)
+    groups, lower = np.where(diagonal, 7 + kinds, kinds + kinds[:, None]), np.tri(width, dtype=bool)
+    groups[places[known:], places[known:] % known] = 11  # a direction beside its own step
+    taken = np.zeros((width, width))
+    ratios = np.square(((seen - before) / noise).clip(-1e9, 1e9))
+    taken[lower] = taken.T[lower] = shares(ratios[lower], groups[lower])
+    taken[places[known:], places[known:]] = 1
+    return before + taken * (seen - before), taken.diagonal()
 
 
-def gains(squares: Array, errors: Array) -> Array:
-    """The share of each value to keep, given its square and its expected error's variance.
+def gains(moved: Array, known: Array | float, noise: Array | float) -> Array:
+    """A Kalman filter's, for a value whose error had the variance `known`.
 
-    An item that belongs to one component has one large value, which its line's mean would drown.
+    `moved` is the share of the difference's square that neither that nor the `noise` explains.
     """
-    errors = errors + _OWN_EVIDENCE * np.maximum(squares - _OUTSTANDING * (2 + errors), 0)
-    kept: Array = errors / (1 + errors)
-    return kept
-
-
-def symmetric(gram: Array, variances: Array, m: int) -> Array:
-    """A Gram matrix that has lost what noise explains, off the diagonal. It splits at m."""
-    squares, kept = np.square(gram) / variances, np.ones(gram.shape)
-    np.fill_diagonal(squares, 1)
-    for block in combinations_with_replacement((slice(0, m), slice(m, None)), 2):
-        own = squares[block]
-        power = np.minimum(own, _OUTSTANDING).sum(axis=1, keepdims=True) / max(own.shape[1], 1)
-        errors = np.maximum(power - 1 - _SURE * np.sqrt(2 / max(own.shape[1], 1)), 0)
-        errors = errors + np.maximum(own - 2 * np.log(gram.size), 0)  # the universal threshold
-        kept[block] = errors / (1 + errors)
-    kept = np.minimum(kept, kept.T)
-    np.fill_diagonal(kept, 1)
-    shrunk: Array = gram * kept
-    return shrunk
-
-
-def denoised(lines: Array) -> Array:
-    """Of a strip's float32 lines, under noise of variance 1.
-
-    Items that go together have like lines, so the longest lines show the others which way to point.
-    Of what lies across that way, only what exceeds the noise stays. Long lines are shortened a
-    little, or they would crowd the shrunk ones out of all recommendations.
-    """
-    order = np.argsort(-_squares(lines)[:, 0], kind="stable")
-    guides = lines[order[: min(len(lines) // _GUIDED + 1, _MOST_GUIDES)]]
-    guides /= np.sqrt(_squares(guides))
-    likeness = combine([lambda: lines], guides.T).clip(0)
-    likeness /= likeness.max(axis=1, keepdims=True) + np.float32(_LEAST)
-    for _ in range(3):
-        likeness = np.square(likeness.clip(_UNLIKE))
-    way = combine([lambda: likeness], guides)
-    way /= np.sqrt(_squares(way))
-    along = (lines * way).sum(axis=1, keepdims=True)
-    across = lines - along * way
-    way *= along * (1 - _BY_CHANCE / _squares(along)).clip(_LEAST_KEPT)
-    way += across * (1 - _TAKEN * lines.shape[1] / _squares(across)).clip(_LEAST_KEPT)
-    flat = _squares(way) / lines.shape[1] + 0.5
-    for _ in range(_FLATTENING):
-        flat = np.sqrt(flat)
-    return np.asarray(way / flat)
-
-
-def _squares(lines: Array) -> Array:
-    return np.asarray(np.square(lines).sum(axis=1, keepdims=True) + np.float32(_LEAST))
-
-
-def standing_out(squares: Array) -> Array:
-    """The share of each value that noise cannot explain, among very many that it can.
-
-    A column is judged by its own median, since the noise on the means adds to some.
-    """
-    squares = squares / np.maximum(np.median(squares, axis=0) / np.float32(_MEDIAN_SQUARE), 1)
-    chance = 1 + 2 * _SURE * np.sqrt(2 / squares.shape[1]) + 10 / squares.shape[1]
-    errors = (squares.mean(axis=1, keepdims=True) - np.float32(chance)).clip(0)
-    errors = errors + _OWN_EVIDENCE * (squares - 3 * _OUTSTANDING).clip(0)
-    kept: Array = errors / (1 + errors)
-    return kept
-
-
-def excess(squares: Array, groups: Array, sure: float = _SURE) -> Array:
-    """How far the mean of each square's group is surely above the 1 that noise gives it."""
-    sizes = np.bincount(groups)
-    above: Array = np.bincount(groups, squares) / sizes - 1 - sure * np.sqrt(2 / sizes) - 8 / sizes
-    return np.asarray(above[groups])
+    return np.asarray(1 - (1 - moved) * (noise / (known + noise)))

@@ -1,0 +1,286 @@
+"""Exact sums over a site's rows, to which no row adds more than a public bound.
+
+Each function here brings every row's part under its bound by itself, whatever it is given. It
+asks one thing of its caller: line i of a block over the shards is made from row i and from public
+values alone. Parts are rounded to integers first, so no row changes how another is rounded.
+"""
+
+import math
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.algorithm import moments
+from farspan.algorithm.layout import Layout
+from farspan.algorithm.rows import Rows
+from farspan.arrays import Array
+from farspan.dataflow.blocks import Block, Deferred, cached, inner
+from farspan.dataflow.parts import Parts, on_every_node, total
+from farspan.dataflow.site import Arrays, Site
+from farspan.kernels import products
+from farspan.kernels.lengths import peaks, squared_lengths
+
+# An entry has up to 23 bits once it is centred, a score 14, and a shard 2 ** 16 rows. So float64
+# holds every partial sum of a shard exactly.
+_ENTRY_BITS, _SCORE_BITS = 22, 14
+_CHUNK_ROWS = 2048
+
+Entries = tuple[Array, Array, Array]
+"""The indptr, indices and values of CSR rows."""
+
+
+class Sum(NamedTuple):
+    """Integers, in parts of some lines each. The bounds hold for a line over its scale."""
+
+    part: Callable[[int], Awaitable[Deferred]]
+    width: int
+    scales: Callable[[int], Array]  # a column with one number for each line of a part
+    unit: float  # what 1 stands for
+    bound: float  # on the length of a row's whole part
+    line_bound: float = 0.0  # on what a row adds to one item's line, if there are such lines
+
+
+def grid(row_bound: float) -> float:
+    """The power of two of which all entries of a private job are multiples."""
+    return math.ldexp(1.0, math.frexp(row_bound)[1] - _ENTRY_BITS)
+
+
+def within(indptr: Array, values: Array, row_bound: float) -> Array:
+    """The values of CSR rows, of which the longer ones are scaled down to that length."""
+    factors = _factors(np.sqrt(squared_lengths(indptr, values)), row_bound)
+    return values if (factors == 1).all() else values * np.repeat(factors, np.diff(indptr))
+
+
+def on_grid(values: Array, step: float) -> Array:
+    """Rounded towards zero, which makes no row longer. One value, broadcast, stays so."""
+    if values.strides == (0,) and len(values) > 1:
+        return np.broadcast_to(on_grid(values[:1], step), values.shape)
+    own = values if 2.0**-100 < step < 2.0**100 else values.astype(np.float64)
+    return np.asarray(np.trunc(own / step) * step)
+
+
+def row_lengths(a: Array) -> Array:
+    """In float64."""
+    return np.asarray(np.sqrt(np.einsum("ij,ij->i", a, a, dtype=np.float64)))
+
+
+def counts(site: Site, name: str, shards: list[int], bins: Block, count: int) -> Sum:
+    """A histogram of each column of `bins`. A row adds 1 to each, so `sqrt(columns)` in length."""
+
+    def of_shard(make: Deferred) -> Array:
+        own = make().astype(np.intp).clip(0, count - 1)
+        return np.array([np.bincount(column, minlength=count) for column in own.T])
+
+    return _small(site, name, shards, [bins], of_shard, (bins.width, count), 1, bins.width**0.5)
+
+
+def outer(
+    site: Site, name: str, shards: list[int], left: Block, right: Block, bounds: tuple[float, float]
+) -> Sum:
+    """The sum of the rows' outer products, whose lengths are at most the product of the `bounds`.
+
+    A longer one is scaled down. Each side is cut off at four times its own bound.
+    """
+    steps = [math.ldexp(bound, 2 - _SCORE_BITS) for bound in bounds]
+    most = math.ldexp(1.0, _SCORE_BITS - 2)
+
+    def of_chunk(a: Array, b: Array) -> Array:
+        a = _integers(a, steps[0], np.full(len(a), 4 * most))
+        b = _integers(b, steps[1], most * most / row_lengths(a).clip(most / 4))
+        return inner(a, b)
+
+    unit, bound, shape = steps[0] * steps[1], bounds[0] * bounds[1], (left.width, right.width)
+    return _small(site, name, shards, [left, right], _by_chunks(of_chunk), shape, unit, bound)
+
+
+def squares(site: Site, name: str, shards: list[int], vectors: Block, bound: float) -> Sum:
+    """The Gram matrix of vectors of that length at most, as `triangle` packs it.
+
+    For a vector v, the packed part has the length |v| ** 2 / sqrt(2).
+    """
+    step, most = math.ldexp(bound, -_SCORE_BITS), math.ldexp(1.0, _SCORE_BITS)
+    places = np.tril_indices(vectors.width)
+    scales = np.where(places[0] == places[1], math.sqrt(2), 1.0)[:, None]
+
+    def of_chunk(a: Array) -> Array:
+        a = _integers(a, step, np.full(len(a), most))
+        return np.asarray(inner(a, a)[places][:, None])
+
+    work, shape = _by_chunks(of_chunk), scales.shape
+    own = _small(site, name, shards, [vectors], work, shape, step * step, bound * bound / 2**0.5)
+    return own._replace(scales=lambda _: scales)
+
+
+def triangle(packed: Array) -> Array:
+    """The symmetric matrix of a released `squares`. Its diagonal has twice the noise's variance."""
+    matrix = np.zeros((size := math.isqrt(2 * len(packed)), size))
+    places = np.tril_indices(size)
+    matrix[places] = matrix.T[places] = packed[:, 0]
+    return matrix
+
+
+def item_sums(
+    site: Site,
+    layout: Layout,
+    entries: Callable[[int], Awaitable[Callable[[], Entries]]],
+    shards: tuple[list[str], int],
+    name: str,
+    bounds: tuple[float, float],
+) -> Sum:
+    """Each item's sums of positive and of negative values, by band.
+
+    `bounds` are those of a row's length and of one value. The two sums share no entry, so a row's
+    part is as long as the row. `shards` are their holders, and the bytes that reading one takes.
+    """
+    row_bound, step = bounds[0], grid(bounds[0])
+    value_bound = max(float(on_grid(np.array([min(bounds)]), step)[0]), step)
+
+    def tally(make: Callable[[], Entries]) -> Arrays:
+        indptr, indices, values = make()
+        values = on_grid(within(indptr, values, row_bound), step)
+        if len(values) and max(values.max(), -values.min()) > value_bound:
+            values = values.clip(-value_bound, value_bound)
+        none = np.zeros(1, np.int64), indices[:0], values[:0]
+        signs = [(indptr, indices, values), none]
+        if values.min(initial=0) < 0:
+            signs = [(indptr, indices, a.clip(0)) for a in (values, -values)]
+        each = (moments.shard_part(*own, layout.columns, layout.band_width) for own in signs)
+        return [array for part in each for array in part]
+
+    async def of_shard(shard: int) -> Arrays:
+        return await site.compute(tally, await entries(shard))
+
+    def on_this_node(sign: int) -> Callable[[int], Awaitable[Arrays]]:
+        async def of_band(band: int) -> Arrays:
+            parts = zip(tallies.units, await tallies.local(), strict=True)
+            own = {shard: part[4 * sign : 4 * sign + 4] for shard, part in parts}
+            return await site.compute(moments.band_part, own, band, layout.band(band))
+
+        return of_band
+
+    async def part(band: int) -> Deferred:
+        signs = [await of_sign(band) for of_sign in by_node]
+        return lambda: np.asarray([moments.site_tally(own).total / step for own in signs]).T
+
+    def scales(band: int) -> Array:
+        return np.ones((layout.band(band).stop - layout.band(band).start, 1))
+
+    tallies = Parts(site, f"tallies for {name}", shards[0], of_shard, shards[1])
+    by_node = [on_every_node(site, f"{name} {sign}", on_this_node(sign)) for sign in range(2)]
+    return Sum(part, 2, scales, step, row_bound, value_bound)
+
+
+class Lines:
+    """Sums of the rows times their scores, with a line for each of some items.
+
+    Those are the `places` of each strip, and `scales` has a positive number for each of them and
+    infinity for all other items. The rows' entries are multiples of `step`.
+    """
+
+    def __init__(
+        self, rows: Rows, places: Callable[[int], Array], scales: Array, step: float
+    ) -> None:
+        self._rows, self._places, self._scales, self._step = rows, places, scales, step
+
+        def measure(tiles: Arrays) -> Array:
+            indptr, indices, values = products.entries(tiles)
+            plain = np.sqrt(squared_lengths(indptr, values)), peaks(indptr, values)
+            values = values / scales[indices]
+            sizes = *plain, np.sqrt(squared_lengths(indptr, values)), peaks(indptr, values)
+            return np.asarray(np.column_stack(sizes) * rows.scale)
+
+        async def part(shard: int) -> Deferred:
+            return partial(measure, await rows.tiles(shard))
+
+        self.sizes = cached(rows.site, "sizes of tiles", rows.shard_holders, Block(4, part))
+        """Each row's length and largest value, and both again over the items' scales."""
+
+    @staticmethod
+    def reach(sizes: Array, breadth: float, least: float) -> Array:
+        """For each row: scores that are cap / reach long keep it within both bounds of `capped`."""
+        return np.asarray(np.maximum(sizes[:, 2] / math.sqrt(breadth), sizes[:, 3]).clip(least))
+
+    def capped(
+        self, name: str, scores: Block, cap: float, breadth: float, least: float
+    ) -> tuple[Sum, Block]:
+        """The sum, and the scores as they were scaled down and rounded for it.
+
+        A row x with scores b adds x[j] b to line j. Over the scales, that is at most `cap` in
+        each line, and `cap * sqrt(breadth)` in all. No b is longer than `cap / least`.
+        """
+        rows, step = self._rows, math.ldexp(cap / least, -_SCORE_BITS)
+
+        def rounded(make: Deferred, sizes: Deferred) -> Array:
+            z, most = make(), cap / (self.reach(sizes(), breadth, least) * step)
+            spans = (slice(first, first + _CHUNK_ROWS) for first in range(0, len(z), _CHUNK_ROWS))
+            chunks = [_integers(z[span], step, most[span]).astype(np.int16) for span in spans]
+            return np.concatenate([np.zeros((0, scores.width), np.int16), *chunks])
+
+        async def of_shard(shard: int) -> Deferred:
+            return partial(rounded, await scores.part(shard), await self.sizes.part(shard))
+
+        async def real(shard: int) -> Deferred:
+            make = await integers.part(shard)
+            return lambda: make() * np.float32(step)
+
+        async def part(strip: int) -> Deferred:
+            make = await product.strips.part(strip)
+            return lambda: make()[self._places(strip)]
+
+        def scales(strip: int) -> Array:
+            return np.asarray(self._scales[rows.layout.span(strip)][self._places(strip), None])
+
+        def drop() -> None:
+            integers.drop()
+            product.scores.drop()
+
+        integers = cached(
+            rows.site, f"capped {name}", rows.shard_holders, Block(scores.width, of_shard)
+        )
+        product = rows.exact_loadings(name, integers, self._step)
+        sums = Sum(part, scores.width, scales, self._step * step, cap * math.sqrt(breadth), cap)
+        return sums, Block(scores.width, real, drop)
+
+
+def _factors(sizes: Array, most: Array | float) -> Array:
+    return np.asarray(np.divide(most, sizes, out=np.ones_like(sizes), where=sizes > most))
+
+
+def _integers(a: Array, step: float, most: Array) -> Array:
+    """Each line in steps, as the nearest integers or, if those are too long, as shorter ones."""
+    own = np.rint(np.nan_to_num(a, posinf=0, neginf=0) / np.float64(step))
+    lengths = row_lengths(own)
+    over = np.flatnonzero(lengths > most)
+    own[over] = np.trunc(own[over] * (most[over] / lengths[over])[:, None])
+    return np.asarray(own)
+
+
+def _by_chunks(work: Callable[..., Array]) -> Callable[..., Array]:
+    def of_shard(*parts: Deferred) -> Array:
+        arrays = [part() for part in parts]
+        firsts = range(0, max(len(arrays[0]), 1), _CHUNK_ROWS)
+        return np.asarray(sum(work(*(a[first:][:_CHUNK_ROWS] for a in arrays)) for first in firsts))
+
+    return of_shard
+
+
+def _small(
+    site: Site,
+    name: str,
+    shards: list[int],
+    blocks: list[Block],
+    work: Callable[..., Array],
+    shape: tuple[int, ...],
+    unit: float,
+    bound: float,
+) -> Sum:
+    async def term(shard: int) -> Deferred:
+        return partial(work, *[await block.part(shard) for block in blocks])
+
+    async def part(_: int) -> Deferred:
+        return partial(np.asarray, await summed())
+
+    summed = total(site, name, shards, term, limbs=1)
+    return Sum(part, shape[1], lambda _: np.ones((shape[0], 1)), unit, bound)

@@ -1,0 +1,328 @@
+"""The directions of a private job, and how a pass improves them.
+
+It is subspace iteration with Rayleigh-Ritz, on an average of the passes. Each pass gives every item
+a noisy view of its true loadings. A Kalman filter blends that into the item's evidence, and the
+directions are the evidence less what noise explains. So passes and nights average their noise away.
+"""
+
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.algorithm.parent import read_parent
+from farspan.algorithm.privacy import gram, passes, shrink, state
+from farspan.algorithm.privacy.items import CHURN
+from farspan.algorithm.privacy.passes import Dose, Frame
+from farspan.algorithm.privacy.strips import Strips
+from farspan.algorithm.probes import random_bytes
+from farspan.arrays import Array, reciprocal
+from farspan.codec.matrices import mirrored
+from farspan.dataflow.blocks import Block, Deferred, combine, inner, mapped, mixed
+from farspan.specs import MIN_RELIABILITY
+
+_DEPENDENT = 1e-5  # of a direction's square: the least that must lie outside the earlier ones
+_SHIFT = 0.5  # of the weakest value: the most that an item's own spread lengthens its step by
+_LEAST_SHARE = 1e-3  # of a line, so that no direction dies before the last pass
+_OUTSTANDING = 20  # a single value's square over its noise, from which it speaks for itself
+_LEAST_VALUE = 0.5  # of a direction's last value, or of what its items' spreads give it
+_WIDE_RANGE = 100  # of values, from which directions are rounded finely
+_USEFUL = 0.05  # of a value: the noise on a whole row of a Gram matrix
+LOUD_COSINE = 0.68  # of a line without noise, if noise drowns most others
+_COUNTED, _UNCOUNTED = 2.5, 0.58  # deviations of a mass, under which no cosine is above that
+_MOST_MAGNIFIED = 3
+_SEED = 1e-4  # the length of the random part of an inherited direction
+
+
+class Estimate(NamedTuple):
+    """The `table` has each item's evidence, and then the variance of that one's noise.
+
+    That variance is for a direction whose scores have the deviation 1.
+    """
+
+    table: Block
+    frame: Frame
+    ratings: Block | None = None  # each line's expected cosine with the truth, or 0 if left out
+
+    def turned(self, strips: Strips, mix: Array, values: Array) -> "Estimate":
+        """With other directions in the same span."""
+        table = strips.kept(mixed([self.table], beside_noise(mix, self.frame.values, values)))
+        return Estimate(
+            table, self.frame._replace(mix=self.frame.mix @ mix, values=values), self[2]
+        )
+
+    def floored(self, strips: Strips) -> "Estimate":
+        """With no value that is too small to divide by."""
+        values = _alive(strips, self.frame.values)
+        return self._replace(frame=self.frame._replace(values=values))
+
+
+class Step(NamedTuple):
+    """A pass's evidence, before its directions are worked out."""
+
+    table: Block
+    values: Array
+    moved: float  # the share of the variance by which the lines have moved, beyond their noise
+    cost: float  # as in `passes.Product`
+
+
+def _alive(strips: Strips, values: Array) -> Array:
+    """A direction that had no variance may have any by now, so it counts as the weakest other."""
+    alive = values > strips.least_value
+    return np.where(alive, values, values[alive].min(initial=max(values.max(), strips.least_value)))
+
+
+def beside_noise(mix: Array, old: Array, new: Array) -> Array:
+    """For a table, whose variances follow the directions' values from the `old` to the `new`."""
+    both = np.pad(mix, ((0, 1), (0, 1)))
+    both[-1, -1] = np.median(ratios) if len(ratios := (new / old)[new > 0]) else 1
+    return both
+
+
+def _mean_squares(strips: Strips, lines: Array, values: Array) -> Array:
+    return np.asarray(np.square(lines, dtype=np.float64) @ (values / strips.n) / len(values))
+
+
+def orthonormal(overlap: Array) -> Array:
+    """The upper triangular mix that makes directions orthonormal. Dependent ones become zero."""
+    mix = np.zeros(overlap.shape)
+    for column in range(len(mix)):
+        own = -mix @ (mix.T @ overlap[:, column])
+        own[column] = 1
+        if (square := own @ overlap @ own) > _DEPENDENT * overlap[column, column] > 0:
+            mix[:, column] = own / np.sqrt(square)
+    return mix
+
+
+def _overlap(_: int, *parts: Array) -> Array:
+    return inner(a := np.hstack(parts), a, precise=True)
+
+
+async def framed(
+    strips: Strips, w: Block, values: Array, against: Frame | None, base: Frame | None = None
+) -> tuple[Frame, Array]:
+    """The directions of `w` in their order, outside any others. Also the mix of [those, `w`].
+
+    With a `base` that is near them, only their step from it is multiplied. The errors of its
+    scores then cancel in a long step, where they would grow from pass to pass.
+    """
+    blocks, m = [frame.w for frame in (against, base) if frame] + [w], w.width
+    overlap = mirrored(await strips.sum(_overlap, *blocks))
+    mix = orthonormal(overlap[-m:, -m:] if base else overlap)[:, -m:]
+    fine = strips.rows.layout.small or values.max() > _WIDE_RANGE * values.min()
+    along = overlap[:m, m:] @ mix if base else np.zeros((0, m))
+    rounded, scores = strips.multiplied(mixed(blocks, np.vstack([-along, mix])), fine)
+    frame = Frame([rounded], [scores], np.eye(m), values)
+    if base:
+        frame = Frame([base.w, rounded], [base.z, scores], np.vstack([along, frame.mix]), values)
+    again = orthonormal(mirrored(await strips.sum(_overlap, frame.w)))
+    return frame._replace(mix=frame.mix @ again), mix
+
+
+def _random(strips: Strips, width: int, strip: int) -> Array:
+    """Directions of about unit length, which favour the widest items."""
+    signs = random_bytes((len(strips.places(strip)), width), 5, strip) >> 7 | 1
+    return np.asarray(signs * strips.of(strips.favour, strip)[:, None], np.float32)
+
+
+async def fresh(strips: Strips, w: Block, against: Frame | None = None) -> Estimate:
+    """From directions of which nothing is known."""
+
+    def chance(strip: int, w: Array) -> Array:
+        along = strips.rows.columns.centre(strip)[strips.places(strip)] @ w
+        return np.array([strips.of(strips.spreads, strip) @ np.square(w), along])
+
+    def unknown(_: int, w: Array) -> Array:
+        return np.column_stack([w, np.full(len(w), state.UNKNOWN, w.dtype)])
+
+    frame, _ = await framed(strips, w, np.ones(w.width), against)
+    spreads, along = await strips.sum(chance, frame.w)
+    values = spreads + strips.n * np.square(along) / 2  # rows differ in length
+    frame = frame._replace(values=values.clip(strips.least_value))
+    return Estimate(mapped(w.width + 1, unknown, frame.w), frame)
+
+
+async def first(strips: Strips) -> Estimate:
+    """A first job begins with the mean and with the widest items, and something of all others."""
+    layout, m = strips.rows.layout, strips.m
+    widest = np.argsort(-strips.spreads, kind="stable")[:m]
+    length = np.sqrt(np.square(strips.items.mean).sum(keepdims=True))
+
+    def start(strip: int) -> Array:
+        w = _random(strips, m, strip)
+        own = np.flatnonzero(widest // layout.strip_width == strip)
+        w[np.searchsorted(strips.places(strip), widest[own] % layout.strip_width), own] += 0.5
+        w[:, 0] += 4 * strips.of(strips.items.mean, strip) * reciprocal(length)
+        return w
+
+    return await fresh(strips, strips.constant(start, m))
+
+
+async def inherited(strips: Strips) -> Estimate:
+    """A night begins with its parent's evidence, less that of the rows that items have lost."""
+    job, n, items = strips.job, strips.n, strips.items
+    old = await strips.source.parent_solution()
+    values = np.r_[old.explained_variance, old.spare_variances or []][: strips.m]
+    values = np.pad(values, (0, strips.m - len(values)), "edge") * strips.scale**2 * n
+    values = _alive(strips, np.nan_to_num(values).clip(0, 4 * n))
+
+    def aged(strip: int, table: Array) -> Array:
+        left, spreads = strips.of(items.left, strip), strips.of(strips.spreads, strip)
+        table[:, :-1] *= left[:, None]
+        table[:, :-1] += _SEED * _random(strips, strips.m, strip)
+        table[:, -1] += CHURN * np.minimum(spreads, values[0]) / (n * n)
+        return table
+
+    async def part(strip: int) -> Deferred:
+        packed = await read_parent(strips.site, job.layout, strips.source, strip)
+        make = partial(state.table, packed, old, strips.places(strip), values / n, strips.scale)
+        return lambda: aged(strip, make())
+
+    return await settled(strips, Step(strips.kept(Block(strips.m + 1, part)), values, 0, 0), False)
+
+
+async def stepped(
+    strips: Strips, old: Estimate, dose: Dose, turning: bool, forget: bool = False
+) -> Step:
+    """After one more pass. Without `turning`, the directions keep their order and their values."""
+    frame, n, m, judged = old.frame, strips.n, len(old.frame.values), dose.judged
+    product = await passes.product(strips, frame, dose)
+
+    def sums(strip: int, w: Array, rest: Array) -> Array:
+        each = np.column_stack([product.variances(strip), strips.of(strips.spreads, strip)])
+        return np.vstack([inner(w, rest.astype(np.float32)), each.T @ np.square(w)])
+
+    along, (blur,), (chance,) = np.split(await strips.sum(sums, frame.w, product.rest), [m, m + 1])
+    product.rest.drop()
+    deviations = np.sqrt(frame.values / n)
+    units = deviations * product.divisors
+
+    def ritz() -> tuple[Array, Array]:
+        """Each pair is seen twice. It has less noise in the column of the weaker one."""
+        sizes = n * product.kept * deviations[:, None] / product.divisors
+        seen = mirrored(((product.inside + along) / sizes).T)
+        noise = mirrored((np.sqrt(blur.clip(1e-300))[:, None] / sizes).T)
+        own = shrink.gram(seen, noise, judged, m)[0] * np.outer(deviations, deviations) * n
+        values, turn = own.diagonal(), np.eye(m)
+        if turning:
+            values, turn = (a[..., ::-1] for a in np.linalg.eigh(own))
+        least = np.minimum(chance, frame.values) @ np.square(turn) * _LEAST_VALUE
+        return np.maximum(values, least.clip(strips.least_value)), turn
+
+    values, turn = await strips.site.compute(ritz)
+    capped, noise = values * product.kept, np.square(units) @ np.square(turn)
+    values = values if turning else frame.values
+
+    def steps(strip: int) -> Array:
+        shift = np.minimum(strips.of(strips.spreads, strip) * product.kept, _SHIFT * capped.min())
+        return np.asarray(1 / (capped - shift[:, None]), np.float32)
+
+    def news(strip: int, w: Array, rest: Array, table: Array) -> Array:
+        """The loadings that the pass shows, less the evidence so far."""
+        outside = rest.astype(np.float32) - combine([lambda: w], along)
+        view = combine([lambda: outside], units[:, None] * turn) * steps(strip)
+        return np.asarray(view + combine([lambda: w], turn) - table[:, :-1])
+
+    def compared(strip: int, news: Array, table: Array) -> tuple[Array, Array, Array, Array]:
+        """The variances of the evidence and of the view, and each line's news over both."""
+        known = table[:, -1:].astype(np.float64) + state.UNKNOWN * forget
+        blur = product.variances(strip) * np.square(steps(strip)) * (noise * values / n)
+        ratios = (np.square(news) * (values / n) / (known + blur)).mean(axis=1)
+        return known, blur, ratios, strips.of(strips.groups, strip)
+
+    def blended(strip: int, news: Array, table: Array) -> Array:
+        known, blur, ratios, groups = compared(strip, news, table)
+        gains = shrink.gains(moves.share(ratios, groups)[:, None], known, blur)
+        left = (gains * blur).mean(axis=1, keepdims=True)
+        return np.hstack([table[:, :-1] + gains * news, left], dtype=np.float32)
+
+    def moved(strip: int, news: Array, table: Array, _: Array) -> Array:
+        squares = _mean_squares(strips, news[:, :judged], values[:judged])
+        return np.array([squares @ moves.share(*compared(strip, news, table)[2:])])
+
+    before = mixed([old.table], beside_noise(turn, frame.values, values)) if turning else old.table
+    view = strips.kept(mapped(m, news, frame.w, product.rest, before))
+    counts = await strips.sum(lambda *a: shrink.census(*compared(*a)[2:]), view, before)
+    moves = await strips.site.compute(shrink.Posterior.of, counts, m, True)
+    table = strips.kept(mapped(m + 1, blended, view, before))
+    (squares,) = await strips.sum(moved, view, before, table)
+    for each in view, old.table:
+        each.drop()
+    return Step(table, values, float(squares * n / values[:judged].mean()), product.cost)
+
+
+async def accelerated(
+    strips: Strips, new: Estimate, earlier: list[Frame], exposure: float
+) -> Estimate | None:
+    """The best directions among the new ones and some earlier ones, by the rows' Gram matrix.
+
+    On a flat spectrum, that takes steps several times as long as a pass does. If the matrix is too
+    noisy to be of use, there is no result.
+    """
+    frames, m = [new.frame, *earlier], len(new.frame.values)
+    blocks = [frame.w for frame in frames]
+    axes = orthonormal(mirrored(await strips.sum(_overlap, *blocks)))
+    values = np.pad(new.frame.values, (0, len(axes) - m), "edge")
+    both = Frame(blocks, [frame.z for frame in frames], axes, values)
+    found = await gram.ritz(strips, both, m, exposure)
+    if found.noise * np.sqrt(m) > _USEFUL:
+        return None
+    mix = axes @ found.mix[:, :m]
+    w, z = strips.kept(mixed(blocks, mix)), mixed(both.scores, mix)
+    frame = Frame([w], [strips.kept(z, strips.rows.shard_holders)], np.eye(m), found.values[:m])
+    left, _, right = np.linalg.svd(found.mix[:m, :m])
+    turn = beside_noise(left @ right, values[:m], frame.values.clip(values[-1] / 2))
+    parts = np.vstack([turn, -turn[:m], np.eye(m, m + 1)])
+    table = strips.kept(mixed([new.table, new.frame.w, w], parts))
+    await strips.made(table, w, scores=frame.scores[0])
+    new.table.drop()
+    new.frame.drop()
+    return Estimate(table, frame._replace(values=frame.values.clip(values[-1] / 2)))
+
+
+async def settled(
+    strips: Strips, step: Step, last: bool, against: Frame | None = None, base: Frame | None = None
+) -> Estimate:
+    """The directions that the evidence bears out. The `last` ones have no line of mostly noise."""
+    values, m = step.values, len(step.values)
+    counted = strips.items.mass > _COUNTED * strips.items.doubts
+
+    def ratios(strip: int, table: Array) -> tuple[Array, Array]:
+        own = _mean_squares(strips, table[:, :-1], values) / table[:, -1].clip(1e-37)
+        return own, strips.of(strips.groups, strip)
+
+    def shrunk(strip: int, table: Array) -> Array:
+        """An item that belongs to one direction has one large value, which its line would drown."""
+        evidence, seen = table[:, :-1], ratios(strip, table)
+        squares = np.square(evidence) * (values / strips.n) / table[:, -1:].clip(1e-37)
+        alone = 1 - _OUTSTANDING / squares.clip(_OUTSTANDING)
+        shares = np.maximum(signal.share(*seen)[:, None], alone).clip(_LEAST_SHARE)
+        shares = np.sqrt(shares) if strips.loud else shares  # which recommends better
+        cosines = np.maximum(signal.cosine(*seen), alone.max(axis=1))
+        cosines *= LOUD_COSINE if strips.loud else 1
+        cosines = np.minimum(cosines, np.where(strips.of(counted, strip), 1, _UNCOUNTED))
+        cosines *= (cosines >= np.float32(MIN_RELIABILITY)) * (
+            strips.of(strips.items.left, strip) > 0
+        )
+        shares *= cosines[:, None] > 0 if last else 1
+        return np.column_stack([evidence * shares, cosines]).astype(np.float32)
+
+    def rescaled(_: int, table: Array, shrunk: Array, w: Array) -> Array:
+        evidence = w + combine([lambda: table[:, :-1] - shrunk[:, :-1]], mix)
+        return np.column_stack([evidence, table[:, -1] * factor]).astype(np.float32)
+
+    counts = await strips.sum(lambda *a: shrink.census(*ratios(*a)), step.table)
+    signal = await strips.site.compute(shrink.Posterior.of, counts, m)
+    both = strips.kept(mapped(m + 1, shrunk, step.table))
+    frame, mix = await framed(
+        strips, mapped(m, lambda _, a: a[:, :-1], both), values, against, base
+    )
+    # A direction that is all noise would magnify that without end.
+    mix = mix[-m:] / (np.sqrt(np.square(mix[-m:]).sum(axis=0)) / _MOST_MAGNIFIED).clip(1)
+    factor = float(np.median(np.square(mix.diagonal()))) or 1
+    table = strips.kept(mapped(m + 1, rescaled, step.table, both, frame.w))
+    ratings = strips.kept(mapped(1, lambda _, a: a[:, -1:].copy(), both))
+    await strips.made(table, ratings)
+    both.drop()
+    step.table.drop()
+    return Estimate(table, frame, ratings)

@@ -1,0 +1,282 @@
+"""The one way in which anything that is made from rows leaves a site in a private job.
+
+A release pays first. It then adds Gaussian noise to the site's exact integer sums, rounds, and
+masks. The noise is keyed by the site's secret and by all that decides the sums. So a resumed job
+has the same bits, and two different sums never share a draw.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from functools import partial, reduce
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import msgpack, structs
+
+from farspan.algorithm.job import Job, Source
+from farspan.algorithm.privacy.bounded import Sum
+from farspan.arrays import Array
+from farspan.codec.exact import pack
+from farspan.codec.multiples import INTEGERS, narrowest
+from farspan.dataflow.blocks import Block, Deferred
+from farspan.dataflow.messages import Message, Split, consult, exchange, pooled
+from farspan.dataflow.site import Site
+from farspan.errors import Refused
+from farspan.kernels.gaussian import normal
+from farspan.keystream import KEY_BYTES, Key, Label
+from farspan.sums.masked import Masks, public_key, unmasked
+
+_STEP = 0.5  # of a site's noise. On a coarser grid, the total would show how each site rounded.
+_SLACK = 1 + 2.0**-16  # on every bound, for float64's rounding of lengths and of integer sums
+_TAILS = 8  # deviations of the total's noise that its bits must hold
+_FIRST_BREADTH = 32
+_COUNT_SHARE = 0.01  # of the usual mu squared, for the number of rows
+_ENTRIES_BITS = 7  # so that their number is right to 1%
+_ANSWERS = {
+    "fill": "idf",
+    "moments": "mean",
+    "caps": "bound",
+    "gram": "ritz",
+    "variance": "price",
+    "masked": "step",
+    "residual": "step",
+}
+
+
+class Route(NamedTuple):
+    """How a sum in many parts travels. Only `forecast` may differ between sites."""
+
+    split: Split
+    spans: Block | None = None  # for masks: about the most that each line's total may be
+    forecast: Block | None = None  # released values, which are taken off after the noise
+    tolerated: Callable[[int], Array] | None = None  # without masks: a step for each line
+    answer_step: float = 0.5  # of the total's noise
+
+
+class Released(NamedTuple):
+    """The sum over all sites."""
+
+    part: Callable[[int], Awaitable[Deferred]]
+    variances: Callable[[int], Array]  # of the noise on each line's values, as a column
+    share: Callable[[], Awaitable[Array]]  # of a sum in one part: this site's, as all may know it
+
+
+class Total(NamedTuple):
+    """A small released sum."""
+
+    values: Array
+    deviation: float
+    share: Array  # as in `Released`
+
+
+class Outlet:
+    """A job's releases. All nodes of all sites make the same ones, in the same order.
+
+    They are planned in exposure. Each also has a whole row's mu squared, which is at most
+    `most_breadth` times its exposure, and `breadth` times that unless it has a line for each item.
+    """
+
+    def __init__(
+        self, site: Site, job: Job, source: Source, secret: Key, sizes: Array, keys: Array
+    ) -> None:
+        self.site, self._source, self._private = site, source, job.policy != "open"
+        self.site_rows: list[int] = sizes[:, 0].tolist()
+        self.rows, self.entries, private_sites, masking_sites = sizes.sum(axis=0).tolist()
+        self.private_sites: int = max(private_sites, 1)
+        self.must_mask, self.may_mask = masking_sites > 0, masking_sites > 0 or private_sites > 2
+        self._key = secret.derive(sizes, keys)
+        self._masks = Masks(secret, [key.tobytes() for key in keys], site.sites.index(site.name))
+        self._public = Key(bytes(KEY_BYTES)).derive(sizes)
+        self._rounds = Counter[str]()
+        allowed = job.allowance
+        self.usual, self.most, self.most_breadth = allowed.usual, allowed.most, math.inf
+        if allowed.usual_mu_squared is not None and allowed.most_mu_squared is not None:
+            self.most_breadth = allowed.usual_mu_squared / allowed.usual
+            self.most = min(allowed.most, allowed.most_mu_squared / self.most_breadth)
+        self.breadth = min(_FIRST_BREADTH, self.most_breadth)
+        self.planned = self.exposure = self.mu_squared = 0.0  # the last two are what was paid
+
+    @classmethod
+    async def open(
+        cls, site: Site, job: Job, source: Source, size: Array, digest: Array
+    ) -> "Outlet":
+        """Tells the others about how many (rows, entries) the site has, and a key for masks.
+
+        Any other rows or job give another key, and each site's noise follows all of the keys.
+        """
+        parent = await source.parent_solution() if job.layout.inherited else None
+        settings = structs.replace(job.settings, seed=0, max_privacy_cost=None)
+        model = job.model.k, job.model.weighting, float(job.model.row_bound or 0), job.columns
+        start = parent and (job.parent_version, parent.explained_variance)
+        facts = msgpack.encode((settings, model, start, job.allowance, site.sites, job.policy))
+        version = source.arithmetic.partition("-")[0]
+        secret = job.secret.derive(facts, version, source.snapshot, digest)
+        counting = _COUNT_SHARE * (job.allowance.usual_mu_squared or 0)
+        if counting:
+            await source.pay(secret.derive("rows", "paid").secret, 0.0, counting)
+        if counting and job.policy != "open":
+            size = _blurred(size, secret.derive("rows"), counting)
+
+        async def send() -> bytes:
+            own = np.r_[size, job.policy != "open", job.policy == "masked"].astype(np.int64)
+            return pack(own, np.frombuffer(public_key(secret), np.uint8))
+
+        async def answer(messages: list[Message]) -> bytes:
+            each = (message.arrays(("i8", 4), ("u1", KEY_BYTES)) for message in messages)
+            return pack(*map(np.array, zip(*each, strict=True)))
+
+        answered = await pooled(site, ("start", "starts"), 0, send, answer)
+        sizes, keys = answered.arrays(
+            ("i8", len(site.sites), 4), ("u1", len(site.sites), KEY_BYTES)
+        )
+        if (rows := int(sizes[:, 0].sum())) < 2:
+            raise Refused(f"the snapshot has {rows} rows, and a variance needs 2 or more")
+        outlet = cls(site, job, source, secret, sizes, keys)
+        outlet.planned, outlet.mu_squared = counting / outlet.most_breadth, counting
+        return outlet
+
+    def crowding(self, masked: bool = True) -> float:
+        """The total's variance of noise, over what any one site faces of it."""
+        sites = self.private_sites
+        return sites / max(sites - 1, 1) if masked and self.may_mask else sites
+
+    def share(self, share: float, enough: float) -> float:
+        """Of the usual exposure. A whole row's limit aside, more than `enough` is of no use."""
+        return min(share * self.usual, enough if self.most_breadth == math.inf else math.inf)
+
+    def follow(self, *labels: Label) -> None:
+        """Later noise and masks also depend on these released values."""
+        self._public = self._public.derive(*labels)
+
+    async def release(
+        self, kind: str, sums: Sum, exposure: float, route: Route | None, masked: bool
+    ) -> Released:
+        """Without a `route`, the sum has one part, which each site sends to all."""
+        site, number = self.site, self._rounds[_ANSWERS[kind]]
+        self._rounds[_ANSWERS[kind]] += 1
+        bound, line = sums.bound * _SLACK, sums.line_bound * _SLACK
+        breadth = self.most_breadth if line else self.breadth
+        deviation = max(line, bound / math.sqrt(breadth)) / math.sqrt(exposure)
+        assert 0 < deviation < math.inf, f"the noise of {kind} has the deviation {deviation}"
+        mu_squared = (bound / deviation) * (bound / deviation)
+        shown = (line / deviation) * (line / deviation) if line else exposure
+        self.follow(kind, number, deviation, masked, sums.width, sums.unit, bound, line)
+        label = self._public.secret
+        key = self._key.derive(label)
+        await self._source.pay(key.derive("paid").secret, shown, mu_squared)
+        self.planned += exposure
+        self.exposure += shown
+        self.mu_squared += mu_squared
+
+        masked = masked and self.may_mask
+        own = deviation * math.sqrt(self.crowding(masked) / self.private_sites)
+        wire = _Wire(self, sums, own, route, self._masks.derive(label) if masked else None)
+
+        def encode(part: int, exact: Deferred, forecast: Deferred | None, bits: Deferred) -> bytes:
+            noised = exact() * sums.unit
+            if self._private:
+                noised += normal(key.derive(part), noised.shape) * (own * sums.scales(part))
+            return wire.encode(part, noised - forecast() if forecast else noised, bits)
+
+        async def send(part: int) -> bytes:
+            forecast = await route.forecast.part(part) if route and route.forecast else None
+            inputs = await sums.part(part), forecast, await wire.bits(part)
+            return await site.compute(encode, part, *inputs)
+
+        async def answer(part: int, messages: list[Message]) -> bytes:
+            return await site.compute(wire.answer, part, messages, await wire.bits(part))
+
+        async def total(part: int) -> Deferred:
+            return partial(wire.decode, await down.read(part), wire.answer_steps(part))
+
+        async def share() -> Array:
+            if masked:
+                return np.asarray((await total(0))() / len(site.sites))
+            return wire.decode(await sent.read(0, site.name), wire.steps(0))
+
+        kinds = kind, _ANSWERS[kind]
+        if route:
+            sent, down = exchange(site, kinds, number, route.split, send, answer)
+        else:
+            sent, down = consult(site, kinds, number, partial(send, 0), partial(answer, 0), None)
+        return Released(total, wire.variances, share)
+
+    async def small(self, kind: str, sums: Sum, exposure: float, masked: bool = True) -> Total:
+        """`release`, for a sum that has no line for an item."""
+        released = await self.release(kind, sums, exposure, None, masked)
+        values = await self.site.compute(await released.part(0))
+        self.follow(values)
+        return Total(values, math.sqrt(released.variances(0)[0, 0]), await released.share())
+
+
+def _blurred(size: Array, key: Key, mu_squared: float) -> Array:
+    """Where a site limits epsilon: the rows with noise, and the leading bits of the entries."""
+    rows, entries = size.tolist()
+    rows = max(rows + round(normal(key, (1,))[0] / math.sqrt(mu_squared)), 0)
+    step = 1 << max(entries.bit_length() - _ENTRIES_BITS, 0)
+    return np.array([rows, (entries + step // 2) // step * step])
+
+
+class _Wire(NamedTuple):
+    """Codes sums that have their noise, whose deviation at one site is `noise`."""
+
+    outlet: Outlet
+    sums: Sum
+    noise: float
+    route: Route | None
+    masks: Masks | None
+
+    def steps(self, part: int) -> Array:
+        """Of a site's rounding."""
+        steps = _STEP * self.noise * self.sums.scales(part)
+        if self.masks or not self.route or not self.route.tolerated:
+            return steps
+        return np.asarray(np.maximum(steps, self.route.tolerated(part)))
+
+    def answer_steps(self, part: int) -> Array:
+        """Of the total's."""
+        if not self.route:
+            return self.steps(part)
+        return np.asarray(self.route.answer_step * np.sqrt(self._arriving(part)))
+
+    def variances(self, part: int) -> Array:
+        """As in `Released`."""
+        rounding = np.square(self.answer_steps(part)) / 12 if self.route else 0
+        return np.asarray(self._arriving(part) + rounding)
+
+    async def bits(self, part: int) -> Deferred:
+        """For each masked line. A total that needs more wraps around, which harms only accuracy."""
+
+        def of(spans: Deferred) -> Array:
+            most = (spans() + _TAILS * np.sqrt(self._arriving(part))) / self.steps(part)
+            return np.asarray(np.minimum(np.frexp(most[:, 0])[1] + 1, 64))
+
+        if self.masks and self.route and self.route.spans:
+            return partial(of, await self.route.spans.part(part))
+        most = self.outlet.rows * (self.sums.line_bound or self.sums.bound)
+        return partial(of, lambda: most * self.sums.scales(part))
+
+    def encode(self, part: int, noised: Array, bits: Deferred) -> bytes:
+        """A site's message."""
+        integers = np.rint(noised / self.steps(part)).astype(np.int64)
+        if self.masks:
+            return pack(self.masks.covered(part, integers, bits()), compress=False)
+        return pack(narrowest(integers))
+
+    def answer(self, part: int, messages: list[Message], bits: Deferred) -> bytes:
+        """From all sites' messages."""
+        steps = self.steps(part)
+        if self.masks:
+            total = unmasked(messages, bits(), self.sums.width) * steps
+        else:
+            total = reduce(np.add, (self.decode(message, steps) for message in messages))
+        return pack(narrowest(np.rint(total / self.answer_steps(part)).astype(np.int64)))
+
+    def decode(self, message: Message, steps: Array) -> Array:
+        """An answer, or a message without masks."""
+        return np.asarray(message.arrays((INTEGERS, len(steps), self.sums.width))[0] * steps)
+
+    def _arriving(self, part: int) -> Array:
+        noise = self.outlet.private_sites * np.square(self.noise * self.sums.scales(part))
+        return np.asarray(noise + len(self.outlet.site.sites) * np.square(self.steps(part)) / 12)

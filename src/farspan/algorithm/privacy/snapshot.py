@@ -1,0 +1,186 @@
+"""Turns a site's snapshot into a private job's bounded matrix."""
+
+import math
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+import numpy as np
+
+from farspan.algorithm.by_column import ByColumn
+from farspan.algorithm.columns import Columns
+from farspan.algorithm.job import Shard
+from farspan.algorithm.privacy import bounded, items
+from farspan.algorithm.privacy.bounded import Entries
+from farspan.algorithm.privacy.items import Items
+from farspan.algorithm.privacy.release import Outlet
+from farspan.algorithm.privacy.sizes import RowSizes
+from farspan.algorithm.privacy.strips import Strips
+from farspan.algorithm.privacy.survey import Survey, longest, picked_bound, surveyed
+from farspan.algorithm.snapshot import PLAIN_OCTAVES, Bounding, Reading, Snapshot
+from farspan.arrays import Array
+from farspan.codec.exact import pack
+from farspan.dataflow.blocks import Block, Deferred, cached
+from farspan.dataflow.messages import note
+from farspan.dataflow.parts import total
+from farspan.errors import Refused
+from farspan.kernels import products
+from farspan.kernels.lengths import peaks, squared_lengths
+from farspan.kernels.rows import rewrite
+
+_LONGEST = 2.0**16  # times the bound: what a row counts for in the site's own figures
+
+Read = Callable[[int], Awaitable[Callable[[], Entries]]]
+
+
+def _bounded(row_bound: float, rows: Shard) -> Shard:
+    values = bounded.within(rows.indptr, rows.values, row_bound)
+    return rows._replace(values=bounded.on_grid(values, bounded.grid(row_bound)))
+
+
+def _sizes(read: Reading, *measures: Callable[[RowSizes], Array]) -> Block:
+    async def part(shard: int) -> Deferred:
+        own = RowSizes(*await read.sizes(shard))
+        return lambda: np.column_stack([measure(own) for measure in measures])
+
+    return Block(len(measures), part)
+
+
+class BoundedSnapshot(Snapshot):
+    """Call `strips` once. A night knows its bound beforehand, and so reads a shard once."""
+
+    async def strips(self) -> Strips:
+        """Makes the job's first releases."""
+        site, job, source = self._site, self._job, self._source
+        if not job.allowance.usual:
+            raise Refused(f"site {site.name} is private, but the job has no exposure to spend")
+        parent = await source.parent_solution() if job.layout.inherited else None
+        bound = job.model.row_bound or (parent.row_bound if parent else None)
+        weighted = not job.model.weighting.idf
+        read, size, count = await self._first(weighted, self._bounding(bound if weighted else None))
+        if count != len(read.tiles.holders):  # the digest follows the shards
+            read = self._again(read, count, weighted, read.bounding)
+        source.begin("moments")
+        outlet = await Outlet.open(site, job, source, size, await self._digest(read))
+        if not weighted:
+            self.idf = await self._idf(outlet, read)
+            read = self._again(read, count, True, self._bounding(bound))
+
+        shards, lengths = read.tiles.units, _sizes(read, lambda own: own.lengths)
+        both = _sizes(read, lambda own: own.lengths, lambda own: own.peaks)
+        survey = bound and await surveyed(outlet, shards, both, bound)
+        if not survey or (survey.outgrown and not job.model.row_bound):
+            bound = await picked_bound(outlet, "lengths", shards, lengths)
+            survey = await surveyed(outlet, shards, both, bound)
+            read = self._again(read, count, True, self._bounding(bound))
+        await self._note_bounded(read, lengths, survey.row_bound, int(size[0]))
+
+        exponent = -math.frexp(survey.row_bound)[1]
+        plain = abs(exponent) <= PLAIN_OCTAVES
+
+        async def entries(shard: int) -> Callable[[], Entries]:
+            if plain:
+                return partial(products.entries, await read.tiles(shard))
+            rows = await self.weighted(shard, count)
+            return lambda: rows[1:]
+
+        await read.patch_all()
+        self._keep_only_long_rows(size)
+        survey, counted = await self._counted(outlet, survey, entries, self._shards(read))
+        counts = counted.mass / survey.usual_value
+        known = outlet.site_rows, outlet.entries, exponent, counted.mean, counts, counted.full
+        columns = await site.compute(Columns.estimated, job.layout, *known)
+        by_column = ByColumn(site, read.tiles, self._lasting)
+        by_column.start()
+        rows = await self._rows(columns, read, by_column, int(size[0]), None)
+        return await site.compute(Strips, rows, job, source, outlet, survey, counted)
+
+    async def _counted(
+        self, outlet: Outlet, survey: Survey, entries: Read, shards: tuple[list[str], int]
+    ) -> tuple[Survey, Items]:
+        """A column such as years would set the noise of all, so its mean is taken off first."""
+        site, job, none = self._site, self._job, np.zeros(self._job.columns)
+        old = await items.of_parent(site, job, self._source, outlet.rows)
+        sums = partial(bounded.item_sums, site, job.layout, entries, shards)
+        offsets = await site.compute(items.offsets, outlet, old[0], survey)
+        if not offsets.any():
+            counted = await items.counted(outlet, job, survey, sums, old, none)
+            if not job.layout.inherited:
+                offsets = await site.compute(items.offsets, outlet, counted.mean, survey)
+            if not offsets.any():
+                return survey, counted
+        full, bound = np.flatnonzero(offsets), survey.row_bound
+        own = [shard for shard, node in enumerate(shards[0]) if node == site.node]
+
+        async def centred(shard: int) -> Callable[[], Entries]:
+            make = await entries(shard)
+            return lambda: rewrite(make(), full[:0], full, offsets[full], 1.0, np.float64)
+
+        def measured(make: Callable[[], Entries]) -> Array:
+            indptr, _, values = make()
+            return np.column_stack(
+                [np.sqrt(squared_lengths(indptr, values)), peaks(indptr, values)]
+            )
+
+        async def part(shard: int) -> Deferred:
+            return partial(measured, await centred(shard))
+
+        sizes = cached(site, "centred sizes", shards[0], Block(2, part))
+        about = await surveyed(outlet, own, sizes, await longest(outlet, own, sizes, bound))
+        sums = partial(bounded.item_sums, site, job.layout, centred, shards)
+        counted = await items.counted(outlet, job, about, sums, old, offsets)
+        counted.mean[full] = bounded.on_grid(counted.mean[full], bounded.grid(survey.row_bound))
+        return about._replace(row_bound=bound, bounded_share=survey.bounded_share), counted
+
+    def _bounding(self, bound: float | None) -> Bounding:
+        if bound is None:
+            return Bounding("unbounded", None, 0)
+        whole = bound * (bounded.grid(bound) <= 1)  # small integers are then on the grid
+        return Bounding(f"within {bound}", partial(_bounded, bound), whole)
+
+    def _shards(self, read: Reading) -> tuple[list[str], int]:
+        return read.tiles.holders, self._task_bytes(len(read.tiles.holders))
+
+    async def _digest(self, read: Reading) -> Array:
+        async def term(shard: int) -> Deferred:
+            return partial(np.asarray, RowSizes(*await read.sizes(shard)).digest)
+
+        async def make() -> bytes:
+            return pack(await summed())
+
+        summed = total(self._site, "digest", read.tiles.units, term)
+        return (await note(self._site, "digest", 0, make)).arrays(("f8", 16))[0]
+
+    async def _note_bounded(self, read: Reading, lengths: Block, bound: float, rows: int) -> None:
+        """Exact figures, for the site's own status alone."""
+
+        def of_shard(make: Deferred) -> Array:
+            squares = np.square((make() / bound).clip(0, _LONGEST))
+            return np.array([(squares > 1).sum(), (squares - 1).clip(0).sum(), squares.sum()])
+
+        async def term(shard: int) -> Deferred:
+            return partial(of_shard, await lengths.part(shard))
+
+        async def make() -> bytes:
+            return pack(await summed())
+
+        summed = total(self._site, "bounded", read.tiles.units, term)
+        long, removed, whole = (await note(self._site, "bounded", 0, make)).arrays(("f8", 3))[0]
+        await self._source.note_bounded(bound, rows, int(long), float(removed / (whole or 1)))
+
+    async def _idf(self, outlet: Outlet, read: Reading) -> Array:
+        """From rows of ones, which have a bound of their own."""
+        source, layout, count = self._source, self._layout, len(read.tiles.holders)
+
+        async def ones(shard: int) -> Callable[[], Entries]:
+            _, indptr, indices, _ = await source.shard(shard, count)
+            return lambda: (indptr, indices, np.broadcast_to(np.float32(1), len(indices)))
+
+        async def of_parent() -> Array | None:
+            """It may end early. A strip at a time, since the loadings come with it."""
+            found = [(await source.parent(layout.span(s))).idf for s in range(layout.strips)]
+            return None if found[0] is None else np.concatenate([a for a in found if a is not None])
+
+        roots = _sizes(read, lambda own: np.sqrt(own.entries))
+        length = await picked_bound(outlet, "entries", read.tiles.units, roots)
+        sums = partial(bounded.item_sums, self._site, layout, ones, self._shards(read))
+        return await items.idf(outlet, self._job, max(length, 1), sums, of_parent)

@@ -1,0 +1,73 @@
+"""A private job's row bound, and what released histograms show of the rows under it."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.algorithm.privacy.histograms import histograms
+from farspan.algorithm.privacy.release import Outlet
+from farspan.dataflow.blocks import Block, mapped
+
+_SHARE = 0.005  # of a job's usual exposure, for each histogram
+_OCTAVES = 200  # on either side of 1, within which a bound can be picked
+# A bound leaves so many rows above it, or that share. With fewer, a handful of rows at the bound
+# could make a component that no release can find.
+_ABOVE = 48, 0.005
+_NO_BOUND = 8.0  # for rows so few that no histogram shows them
+_OUTGROWN = 0.1  # of the rows: over their parent's bound, from which a night picks another
+_WHOLE_VALUES = 0.995  # of the rows, whose values the moments take as they are
+_MARGIN = 1.25
+_SURE = 3  # deviations
+
+
+class Survey(NamedTuple):
+    """Of the bounded rows, in their own units."""
+
+    row_bound: float
+    bounded_share: float
+    outgrown: bool
+    value_bound: float  # on what a row adds to an item's sum
+    cut_off: float  # about the most that this takes from one sum
+    usual_value: float
+    mean_square: float  # of a row
+
+
+async def picked_bound(outlet: Outlet, name: str, shards: list[int], lengths: Block) -> float:
+    """Where the tail of the rows' `lengths` ends."""
+    exposure = 4 * _SHARE * outlet.usual
+    (found,) = await histograms(outlet, name, shards, lengths, exposure, _OCTAVES)
+    return found.tail_end(min(_ABOVE[0], _ABOVE[1] * outlet.rows), _NO_BOUND)
+
+
+async def longest(outlet: Outlet, shards: list[int], lengths: Block, bound: float) -> float:
+    """A little over the longest of the `lengths` that shows. They are about the `bound` at most."""
+    relative = mapped(1, lambda _, own: own[:, :1] / bound, lengths)
+    (found,) = await histograms(outlet, "longest", shards, relative, 4 * _SHARE * outlet.usual)
+    return _MARGIN * found.highest() * bound
+
+
+async def surveyed(outlet: Outlet, shards: list[int], sizes: Block, row_bound: float) -> Survey:
+    """`sizes` are each row's length and largest value, before it is bounded."""
+
+    def relative(_: int, own: np.ndarray) -> np.ndarray:
+        over = np.maximum(own[:, 0], row_bound)
+        return np.column_stack([np.minimum(own[:, 0] / row_bound, 1.1), own[:, 1] / over])
+
+    name, exposure = f"survey {outlet.planned}", 2 * _SHARE * outlet.usual
+    lengths, peaks = await histograms(outlet, name, shards, mapped(2, relative, sizes), exposure)
+    over = float(lengths.noised[lengths.heights > 1][0])
+    value = min(peaks.quantile(_WHOLE_VALUES), 1)
+    square = lengths.counts @ np.square(lengths.middles.clip(0, 1)) / (lengths.counts.sum() or 1)
+    square = float(square or value * value) * row_bound * row_bound
+    cut_off = peaks.counts @ (peaks.heights - value).clip(0)
+    cut_off += _SURE * peaks.deviation * (1 - value) * (cut_off > 0)  # for the tail's unseen end
+    return Survey(
+        row_bound,
+        float(np.clip(over / outlet.rows, 0, 1)),
+        over - _SURE * lengths.deviation > _OUTGROWN * outlet.rows,
+        value * row_bound,
+        float(cut_off) * row_bound,
+        min(math.sqrt(square * outlet.rows / max(outlet.entries, 1)), value * row_bound),
+        square,
+    )

@@ -1,0 +1,33 @@
+"""An observer who knows part of a short row seeks the rest in the lines."""
+
+import numpy as np
+import scipy.sparse as sp
+
+from tests.leak.observe import Watcher
+from tests.leak.rows import ANY_COST, generated
+
+ROWS, KNOWN, OWN, POOL = 40, 3, 6, 30
+
+
+def share_found(secret=0, fit=None):
+    """Each row has 3 popular items, which the observer knows, and 6 of 30 that no other has."""
+    rng, usual = np.random.default_rng(0), generated(1500, 2000, 20)
+    popular, first = np.argsort(-sp.vstack(usual).sum(axis=0))[:12], usual[0].shape[1]
+    told, own = np.zeros((ROWS, first), "f4"), np.zeros((ROWS, ROWS, POOL), "f4")
+    for row in range(ROWS):
+        told[row, rng.choice(popular, KNOWN, replace=False)] = 1
+        own[row, row, rng.choice(POOL, OWN, replace=False)] = 1
+    sites = [sp.hstack([x, sp.csr_array((x.shape[0], ROWS * POOL))], "csr") for x in usual]
+    sites[3] = sp.vstack([sites[3], np.hstack([told, own.reshape(ROWS, -1)])], "csr")
+    watcher = Watcher(fit) if fit else Watcher()
+    result, seen = watcher.run(sites, 16, ANY_COST, policy="private", secret=secret)
+    matches = np.zeros((ROWS, POOL))
+    for each in seen:
+        scores = (told @ each.w[:first] - result.mean @ each.w) * each.gains
+        scores /= np.linalg.norm(scores, axis=1, keepdims=True) * each.sigma**2
+        matches += np.einsum("rik,rk->ri", each.lines[first:].reshape(ROWS, POOL, -1), scores)
+    return np.take_along_axis(own.sum(axis=1), np.argsort(-matches)[:, :OWN], axis=1).mean()
+
+
+def test_the_lines_do_not_give_the_rest_of_a_short_row():
+    assert share_found() < 1.5 * OWN / POOL

@@ -1,0 +1,193 @@
+"""No row moves a sum by more than its stated bound, and nothing else that leaves follows the rows.
+
+A job is run twice, the second time with one more row. Its releases are then given the first run's
+sums, so that both runs have the same public values throughout.
+"""
+
+import ast
+from collections import defaultdict
+from functools import cache
+from pathlib import Path
+from unittest.mock import patch
+
+import numpy as np
+import pytest
+import scipy.sparse as sp
+
+from farspan.algorithm import privacy, snapshot
+from farspan.algorithm.privacy.release import Outlet
+from farspan.codec.exact import pack
+from farspan.dataflow.messages import pooled
+from farspan.kernels.runs import suits
+from farspan.sim.inprocess import fit
+from farspan.specs import Allowance, Weighting
+from tests.privacy.test_price import ANY_COST, generated, with_bots
+
+ITEMS, K = 300, 4
+USUAL = generated(6000, ITEMS, 8, sites=3)
+ONES = generated(6000, ITEMS, 8, sites=3, values="binary")
+YEARS = [sp.hstack([x[:, 1:], np.full((x.shape[0], 1), 2020.0)], "csr") for x in USUAL]
+JOBS = {  # the rows, of which the last site's get another, and the job's options
+    "first": (USUAL, {}),
+    "ones": (ONES, {}),
+    "a night with a trend": (with_bots(USUAL, 240, 12, 3), {"warm": True}),
+    "idf": (USUAL, {"weighting": Weighting(values="log1p", idf=True)}),
+    "unmasked": (USUAL[1:], {}),
+    "a tiny site": ([*USUAL, USUAL[0][:1]], {}),
+    "an empty site": ([*USUAL, USUAL[0][:0]], {}),
+    "a column of years": (YEARS, {}),
+    "a stated bound": (USUAL, {"row_bound": 1000.0}),
+    "epsilon": (USUAL, {"allowance": Allowance(3, 4.5, 30, 45)}),
+}
+
+
+def one_row(items, values):
+    items = np.atleast_1d(items)
+    values = np.broadcast_to(np.float64(values), items.shape)
+    return sp.csr_array((values, (0 * items, items)), (1, ITEMS))
+
+
+POPULAR = np.argsort(-USUAL[0].sum(axis=0))
+ROWS = {
+    "a huge value": one_row(POPULAR[0], 1e30),
+    "a huge row": one_row(np.arange(ITEMS), 1e6),
+    "the most popular items": one_row(np.sort(POPULAR[:12]), 3),
+    "a lone row": one_row(POPULAR[-1], 5),
+    "both signs": one_row(np.arange(ITEMS), np.resize([40, -40], ITEMS)),
+    "a first fraction": one_row(np.sort(POPULAR[:30]), 0.3),
+    "a minute value": one_row(POPULAR[0], 1e-30),
+}
+
+
+class Run:
+    """`sums` has, by site, each release's kind, `Sum` and exact integers."""
+
+    def __init__(self, sites, options, first=None):
+        self.sums, self.starts = defaultdict(list), {}
+        release, start = Outlet.release, Outlet.open
+
+        async def opening(site, job, source, *own):
+            self.starts[site.name] = own
+            return await start(site, job, source, *(first or self).starts[site.name])
+
+        async def releasing(outlet, kind, sums, exposure, route, masked):
+            parts = range(len(route.split.owners) if route else 1)
+            exact = [(await sums.part(part))() for part in parts]
+            (own := self.sums[outlet.site.name]).append((kind, sums, exact))
+            sent = (first or self).sums[outlet.site.name][len(own) - 1][2]
+
+            async def part(number):
+                return lambda: sent[number]
+
+            return await release(outlet, kind, sums._replace(part=part), exposure, route, masked)
+
+        with patch.object(Outlet, "release", releasing), patch.object(Outlet, "open", opening):
+            self.result = fit(sites, K, ANY_COST, policy="private", **options)
+
+    @property
+    def crossed(self):
+        mail = self.result.mail
+        return {address: mail.payloads[address] for address, to in mail.receivers.items() if to}
+
+
+@cache
+def first_run(job):
+    sites, options = JOBS[job]
+    if options.get("warm"):
+        options = options | {"parent": fit(USUAL, K, ANY_COST, policy="private")}
+    return options, Run(sites, options)
+
+
+def moves(first, second):
+    """For each of the last site's releases: how far it moved, over each of its bounds."""
+    site = max(first.sums)
+    for (kind, sums, before), (_, _, after) in zip(
+        first.sums[site], second.sums[site], strict=True
+    ):
+        assert all(np.array_equal(own, np.rint(own)) for own in after)
+        parts = enumerate(zip(before, after, strict=True))
+        moved = np.vstack([(b - a) * sums.unit / sums.scales(part) for part, (a, b) in parts])
+        line = np.linalg.norm(moved, axis=1).max() / sums.line_bound if sums.line_bound else 0
+        yield kind, np.linalg.norm(moved) / sums.bound, line
+
+
+def assert_contained(first, second):
+    found = list(moves(first, second))
+    assert max(max(each[1:]) for each in found) <= 1 + 1e-9
+    assert first.crossed == second.crossed and first.result.paid == second.result.paid
+    return found
+
+
+def with_row(sites, row):
+    return [*sites[:-1], sp.vstack([sites[-1], row], "csr")]
+
+
+CASES = [("first", row) for row in ROWS] + [("ones", "a first fraction")]
+CASES += [(job, row) for job in list(JOBS)[2:] for row in ("a huge value", "a huge row")]
+
+
+@pytest.mark.parametrize(("job", "row"), CASES)
+def test_a_row_stays_within_every_bound_and_shows_in_nothing_else(job, row):
+    options, first = first_run(job)
+    found = assert_contained(first, Run(with_row(JOBS[job][0], ROWS[row]), options, first))
+    assert "huge" not in row or max(whole for _, whole, _ in found) > 0.5
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_so_does_a_random_row(seed):
+    rng = np.random.default_rng(seed)
+    items = np.sort(rng.choice(ITEMS, int(ITEMS ** rng.random()), replace=False))
+    row = one_row(items, rng.standard_cauchy(len(items)) * 10 ** rng.uniform(-1, 2))
+    options, first = first_run("first")
+    assert_contained(first, Run(with_row(USUAL, row), options, first))
+
+
+def test_so_does_a_row_that_doubles_the_shards(monkeypatch):
+    (options, first), count = first_run("first"), snapshot.shard_count
+    more = USUAL[-1].shape[0] + 1
+    monkeypatch.setattr(snapshot, "shard_count", lambda *size: count(*size) << (size[0] == more))
+    assert_contained(first, Run(with_row(USUAL, ROWS["a huge row"]), options, first))
+
+
+def test_so_does_a_row_that_changes_the_form_of_its_tiles():
+    """The two forms round the other rows' scores differently, which the proof leaves out."""
+    rng, count = np.random.default_rng(0), 2000
+    items = (rng.integers(ITEMS // 4, size=(count, 4)) + ITEMS // 4 * np.arange(4)).ravel()
+    x = sp.csr_array((rng.random(len(items)), items, 4 * np.arange(count + 1)), (count, ITEMS))
+    assert suits(count + 1, ITEMS, x.nnz + ITEMS) and not suits(count, ITEMS, x.nnz)
+    first = Run(sites := [*USUAL, x], {})
+    assert_contained(first, Run(with_row(sites, ROWS["a huge row"]), {}, first))
+
+
+def test_these_jobs_make_every_kind_of_release():
+    runs = [first_run(job)[1] for job in JOBS]
+    kinds = {kind for run in runs for kind, *_ in run.sums["site00"]}
+    assert kinds == {"fill", "moments", "caps", "gram", "variance", "masked", "residual"}
+    crossed = {address.kind for run in runs for address in run.crossed}
+    assert crossed == kinds | {"start", "idf", "mean", "step"}
+
+
+def test_a_figure_that_bypasses_the_release_is_noticed(monkeypatch):
+    small = Outlet.small
+
+    async def leaking(outlet, kind, sums, *rest):
+        async def send(*_):
+            return pack((await sums.part(0))())
+
+        await pooled(outlet.site, ("outside", "outsides"), outlet._rounds.total(), send, send)
+        return await small(outlet, kind, sums, *rest)
+
+    monkeypatch.setattr(Outlet, "small", leaking)
+    first = Run(USUAL[1:], {})
+    with pytest.raises(AssertionError):
+        assert_contained(first, Run(with_row(USUAL[1:], ROWS["a huge row"]), {}, first))
+
+
+def test_only_the_release_can_send_and_only_the_bounded_sums_are_released():
+    for path in Path(privacy.__file__).parent.glob("*.py"):
+        nodes = list(ast.walk(ast.parse(path.read_text())))
+        names = {getattr(node, "id", getattr(node, "attr", None)) for node in nodes}
+        sends = {"exchange", "consult", "pooled", "Channel", "offer", "store", "pay", "normal"}
+        assert path.name == "release.py" or not names & sends, path
+        calls = (ast.unparse(node.func) for node in nodes if isinstance(node, ast.Call))
+        assert path.name == "bounded.py" or not {"Sum", "bounded.Sum"} & set(calls), path
