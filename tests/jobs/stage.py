@@ -93,7 +93,7 @@ class Adder:
                 terms = order.model, order.settings, order.start, order.cut, order.allowance
                 digest = hashlib.sha256(own + repr((number, order.start)).encode()).digest()
                 pay = self.budget.payer(order.job, *terms, order.repeat, order.restart)
-                whole = script.privacy and script.privacy.mu_squared / script.rounds
+                whole = script.privacy.mu_squared / script.rounds if script.privacy else 0.0
                 await pay(digest, order.allowance.usual / script.rounds, whole)
             mine = names[order.sites.index(site)]
             await exchange.put(mine, own + bytes(script.padding_bytes))

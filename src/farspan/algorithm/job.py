@@ -92,10 +92,10 @@ class Source(Protocol):
     async def stage(self, strip: int, parameters: Parameters) -> bytes:
         """Save one strip of the result, which is packed, and return its receipt."""
 
-    async def pay(self, digest: bytes, exposure: float, mu_squared: float | None = None) -> None:
+    async def pay(self, digest: bytes, exposure: float, mu_squared: float) -> None:
         """Book a release before the leader sends any of it. A digest that was paid for is free.
 
-        `mu_squared` is for a whole row. Without it, the site's total says that it is incomplete.
+        `mu_squared` is for a whole row.
         Raises `Refused` past the job's allowance or the site's limit. Other nodes return at once.
         """
 

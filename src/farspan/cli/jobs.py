@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 from typer import Option
 
 from farspan.cli.common import (
@@ -26,7 +27,7 @@ from farspan.cli.options import (
 )
 from farspan.cli.units import describe_bytes, parse_seconds
 from farspan.client.jobs import JobsClient
-from farspan.errors import EXIT_HELD_BACK, BadInput
+from farspan.errors import EXIT_HELD_BACK, BadInput, Refused
 from farspan.jobs.api import JobRequest, JobStatus, Prediction, Why, iso_time
 
 app = typer.Typer()
@@ -150,10 +151,13 @@ def plan(
     warm: Warm = True,
     coordinator: Coordinator = None,
     cap: Cap = None,
+    forecast: Annotated[
+        bool, Option(help="For a cold private job's cost, send and pay for its first messages.")
+    ] = True,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Measure the links, and predict a job's time, bytes and memory without running it."""
+    """Measure the links, and predict a job's time, bytes, memory and privacy cost."""
     request = checked(
         JobRequest,
         model=model,
@@ -162,7 +166,15 @@ def plan(
         coordinator=coordinator,
         cap_bytes=parse_bytes(cap) if cap else None,
     )
-    prediction = _client(profile).plan(request)
+    client = _client(profile)
+    prediction = client.plan(request)
+    if forecast and prediction.exposure and not prediction.forecast:
+        note("forecasting privacy's cost; --no-forecast skips that, and spends nothing")
+        try:
+            found = client.forecast(request)
+            prediction = replace(client.plan(request), forecast=found)
+        except Refused as error:
+            note(f"there is no forecast: {error}")
     show(prediction, as_json, _prediction(prediction))
 
 
@@ -261,6 +273,7 @@ def _prediction(prediction: Prediction) -> str:
             describe_bytes(prediction.node_memory_bytes[site]),
             describe_bytes(prediction.node_spill_bytes[site]),
             prediction.exposure.get(site, "none: the policy is open"),
+            prediction.exposure[site].total if site in prediction.exposure else "",
         ]
         for site, share in prediction.shares.items()
     ]
@@ -268,6 +281,9 @@ def _prediction(prediction: Prediction) -> str:
         f"modelled on {basis}: {prediction.rounds} rounds in {prediction.seconds:.1f} s "
         f"(links {prediction.link_seconds:.1f} s, compute {prediction.compute_seconds:.1f} s)\n"
         f"{describe_bytes(prediction.wan_bytes)} between sites, "
-        f"under a cap of {describe_bytes(prediction.cap_bytes)}\n\n"
-        + table(["site", "share", "memory a node", "spilled to disk", "exposure budget"], rows)
+        f"under a cap of {describe_bytes(prediction.cap_bytes)}\n"
+        + (f"{prediction.forecast}\n\n" if prediction.forecast else "\n")
+        + table(
+            ["site", "share", "memory a node", "spilled to disk", "exposure budget", "so far"], rows
+        )
     )

@@ -22,7 +22,7 @@ from farspan.sitelog.host import Host
 from farspan.specs import Allowance, Cut, ModelSpec, SolverSettings
 from farspan.transport.http import caller, json_response, path_name
 
-Payer = Callable[[bytes, float, float | None], Awaitable[None]]
+Payer = Callable[[bytes, float, float], Awaitable[None]]
 """Takes a release's digest, its exposure, and its mu squared for a whole row."""
 
 
@@ -110,10 +110,8 @@ class Budget:
         restart: bool,
         digest: bytes,
         exposure: float,
-        mu_squared: float | None = None,
+        mu_squared: float,
     ) -> None:
-        if mu_squared is None and self._host.config.epsilon:
-            raise self._named(cut, Refused("`epsilon` is set, and a message has no bound on a row"))
         ledger = self._ledger(cut.dataset, cut)
         window, days = ledger.window, self._rows.holdings(cut.dataset).days
         limits = self._limits
@@ -128,7 +126,7 @@ class Budget:
             last_day=max([window.today, *days]) if window else NO_DAY,  # a load may be dated ahead
             repeat=repeat,
             by_job=True,
-            mu_squared=None if mu_squared is None else float(mu_squared),
+            mu_squared=float(mu_squared),
             limits=limits,
             today=ledger.today,
             time_us=ledger.time_us,

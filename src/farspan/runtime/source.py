@@ -57,7 +57,7 @@ class NodeSource:
         staged = await on_disk("staging", self._versions.stage(self._order.job, strip, parameters))
         return msgspec.msgpack.encode(staged)
 
-    async def pay(self, digest: bytes, exposure: float, mu_squared: float | None = None) -> None:
+    async def pay(self, digest: bytes, exposure: float, mu_squared: float) -> None:
         if self.payer is not None:
             await on_disk("exposure", self.payer(digest, exposure, mu_squared))
 

@@ -86,9 +86,9 @@ class LocalSource:
         self.blocks[strip] = parameters
         return b""
 
-    async def pay(self, digest: bytes, exposure: float, mu_squared: float | None = None) -> None:
+    async def pay(self, digest: bytes, exposure: float, mu_squared: float) -> None:
         if self.ledger:
-            self.ledger(digest, exposure, mu_squared or 0.0)
+            self.ledger(digest, exposure, mu_squared)
         self.paid[digest] = exposure
 
     async def note_bounded(

@@ -152,7 +152,7 @@ function budget(standing) {
 function boundedRows(bounded) {
   if (!bounded) return null;
   const { long_rows: rows, row_bound: bound, removed_share: share } = bounded;
-  return `${rows.toLocaleString("en")} rows scaled down to ${figure(bound)}, which removed ${percent(share)} of the variance`;
+  return `${rows.toLocaleString("en")} rows scaled down to ${figure(bound)}, which removed ${percent(share)} of the sum of squares`;
 }
 
 function drawStores() {
