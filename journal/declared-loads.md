@@ -17,6 +17,14 @@ No file changes its format, since a batch's stamp was only ever in the log.
 A beginning has a random ticket, and not the index of its entry: a restored log uses its indexes again, and a loader that outlived the restore
 could then stage into another load.
 
+## The commit is the acknowledgement
+
+The first version refused a commit only for batches with no copy left. An independent, model-run check then destroyed one node between staging and commit,
+and the load was acknowledged with 15 of 18 batches on one machine. A batch's receipt used to follow its copies within milliseconds, but a load can stay open for hours.
+
+So the commit asks each holder which copies it has, since the log may not know yet of a dead node or an emptied disk, and sends back the batches that are short.
+Copying them again inside the site would spare the loader that, but a large load's commit would then outlast its request.
+
 ## Where a staged batch lies
 
 | option | result |
@@ -81,7 +89,7 @@ The checkpoint was expected to be the problem, and was not. Two other things wer
   50,000 files. The pause between passes now grows with the number of files, and that run's successor still had 146 there.
 - **Counting an erasure's keys.** After the commit, an erasure of ten keys took 7.6 s and did not give the count of ten, as the count has 4 s. It had prepared
   a read of every file between the first key and the last. It now picks the files over its keys first, which took 0.27 CPU seconds on a table with 250,000
-  files, of which one was real. The whole run was not repeated after that.
+  files, of which one was real. The whole run was not repeated after that, and its commit is from before the holders were asked.
 
 ## Checks
 

@@ -1,5 +1,6 @@
 """A load begins, stages its batches and commits them at once."""
 
+import asyncio
 from datetime import timedelta
 
 import numpy as np
@@ -9,7 +10,9 @@ from farspan.errors import BadInput, Conflict, NotReady
 from farspan.rows.batch import Batch
 from farspan.rows.commands import batches, loads
 from farspan.rows.storage import compaction
+from farspan.rows.storage.sweeper import Sweeper
 from tests.rows.support import (
+    copies_on,
     destroy,
     disks_with,
     expected_rows,
@@ -285,6 +288,28 @@ def test_a_staged_batch_that_is_lost_is_asked_for_again(with_dataset):
         assert (await rows.commit("d", load.id, load.ticket)).missing == [1]
         await run_load(rows, MANY, 3)
         assert await present(rows) == expected_rows([MANY])
+
+
+@pytest.mark.parametrize("fault", ["down", "emptied"])
+def test_a_commit_needs_two_copies_of_every_batch_at_that_moment(with_dataset, monkeypatch, fault):
+    monkeypatch.setattr(Sweeper, "_sweep", lambda _: asyncio.sleep(0))  # so the log never learns
+
+    async def story(site, rows):
+        load = await rows.begin("d", request_for(MANY, 40))
+        await stage(rows, load, MANY)
+        state = rows.store.state
+        staged = state.ledger("d").open_loads[load.id].staged
+        held = sorted(n for n, part in staged.items() if "n1" in state.files[part.file].copies)
+        await (site.stop("n1") if fault == "down" else site.restart("n1", wipe=True))
+        await site.settled()
+        load = await rows.commit("d", load.id, load.ticket)
+        assert load.missing == held != []
+        await stage(rows, load, MANY)
+        assert (await rows.commit("d", load.id, load.ticket)).committed
+        on_disk = {(node, copy) for node in site.hosts for copy in copies_on(site, node)}
+        assert all(len(on_disk & f.copies.items()) == 2 for f in rows.store.state.files.values())
+
+    with_dataset(story, repair_after_s=3600)
 
 
 @pytest.mark.parametrize("joined", [False, True])

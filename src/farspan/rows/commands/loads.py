@@ -138,6 +138,7 @@ class CommitLoad(Change):
     ticket: str
     when: When
     members: list[str]
+    short: tuple[int, ...] = ()  # the batches that have lost a copy since they were staged
 
     def apply(self, state: State, entry: Entry) -> Load:
         """The load stays open if it lacks batches."""
@@ -146,9 +147,8 @@ class CommitLoad(Change):
             return running
         _check_may_commit(ledger, running)
         numbers = {part.file: number for number, part in running.staged.items()}
-        state.unstage(
-            running, [numbers[f] for f in losses.unreadable(state, numbers, self.members)]
-        )
+        lost = (numbers[file] for file in losses.unreadable(state, numbers, self.members))
+        state.unstage(running, running.staged.keys() & {*lost, *self.short})
         if missing := running.missing():
             running.touched_us = entry.time_us
             return replace(running.load, missing=missing)

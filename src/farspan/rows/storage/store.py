@@ -3,11 +3,12 @@
 import asyncio
 import errno
 import logging
+import os
 import secrets
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from contextlib import suppress
-from itertools import cycle
+from itertools import compress, cycle
 from random import random, shuffle
 from typing import Annotated
 
@@ -33,6 +34,8 @@ COPY_PATTERN = r"\A[0-9]{1,12}-[0-9a-f]{24}\Z"  # the epoch, then a random part
 PATIENCE_S = 3.0  # before another node is tried, plus the time to move the bytes
 SLOW_BYTES_PER_S = 10e6
 CALL_TIMEOUT_S = 120.0
+LOOK_TIMEOUT_S = 10.0
+COPIES_A_CALL = 2**14  # that a node is asked to look for
 SHORTAGES = errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.EAGAIN
 
 logger = logging.getLogger(__name__)
@@ -71,6 +74,7 @@ class Whole(Struct, array_like=True):
 WRITE: Method[Write, None] = Method("rows.write", Write, type(None))
 READ_PAGES: Method[list[Range], Pages] = Method("rows.read_pages", list[Range], Pages)
 READ_WHOLE: Method[Whole, Bytes] = Method("rows.read_whole", Whole, np.ndarray)
+LACKS: Method[list[Copy], list[str]] = Method("rows.lacks", list[Copy], list[str])
 CHECK: Method[Whole, None] = Method("rows.check", Whole, type(None))
 
 
@@ -85,6 +89,7 @@ class Store:
         self.caches: list[Callable[[], Awaitable[None]]] = []  # each rids one of erased rows
         self.reserves = Reserves(host)
         host.rpc.serve(CHECK, self._check_here)
+        host.rpc.serve(LACKS, lambda copies: host.io(self._lacks, copies))
         host.rpc.serve(WRITE, self._write_here)
         host.rpc.serve(READ_PAGES, self._read_pages_here)
         host.rpc.serve(READ_WHOLE, self.read_own)
@@ -220,6 +225,42 @@ class Store:
     async def check(self, name: str) -> None:
         """Raise Unavailable unless some copy of a file reads back whole."""
         await self._ask_a_holder(name, CHECK)
+
+    async def short_of_copies(self, names: Sequence[str]) -> set[str]:
+        """The files that could not be acknowledged now, by what their holders find on their disks.
+
+        Raises Unavailable if too few nodes answer for any file to be.
+        """
+        files, placement = (
+            {name: self.state.files[name] for name in names},
+            self.host.log.placement(),
+        )
+        holders: dict[str, list[str]] = {name: [] for name in names}
+
+        async def look(node: str) -> bool:
+            own = {f.copies[node]: name for name, f in files.items() if f.intact_on((node,))}
+            copies = list(own)
+            with suppress(Unavailable):
+                for at in range(0, len(copies), COPIES_A_CALL):
+                    some = copies[at : at + COPIES_A_CALL]
+                    for copy in await self.ask(node, LACKS, some, LOOK_TIMEOUT_S):
+                        del own[copy]
+                for name in own.values():
+                    holders[name].append(node)
+                return True
+            return False
+
+        live = self.host.log.live()
+        answered = list(compress(live, await asyncio.gather(*map(look, live))))
+        if not placement.is_enough(answered):
+            raise Unavailable(
+                f"site {self.host.config.site} cannot keep copies on "
+                f"{placement.describe_enough()}: only {answered} answer"
+            )
+        return {name for name, nodes in holders.items() if not placement.is_enough(nodes)}
+
+    def _lacks(self, copies: list[str]) -> list[str]:
+        return [copy for copy in copies if not os.path.exists(f"{self.folder}/{copy}")]
 
     async def _ask_a_holder(self, name: str, method: Method[Whole, Answer]) -> Answer:
         (choices,), file = self._by_preference([name]), self.state.files[name]

@@ -67,9 +67,17 @@ class Loads:
         raise crowded(dataset)
 
     async def commit(self, dataset: str, load_id: str, ticket: str) -> Load:
-        members = sorted(self._host.log.members())
+        """It is the acknowledgement, and hours may have passed since a batch was stored."""
+        await self._host.log.sync()
+        found = find(self._store.state.ledger(dataset), load_id, ticket)
+        staged = dict(found.staged) if isinstance(found, OpenLoad) else {}
+        files = (
+            await self._store.short_of_copies([e.file for e in staged.values()]) if staged else ()
+        )
+        short = tuple(number for number, part in staged.items() if part.file in files)
         failpoint("rows.before_commit")
-        commit = CommitLoad(dataset, load_id, ticket, await self._intake.when(), members)
+        when, members = await self._intake.when(), sorted(self._host.log.members())
+        commit = CommitLoad(dataset, load_id, ticket, when, members, short)
         load = await self._store.table.propose(commit, Load)
         failpoint("rows.after_commit")
         return load
