@@ -37,7 +37,9 @@ class Erasures:
             key = drop_key(ledger.dataset)
             if notes := [Note.of(bar).sealed(secret) for bar in worth_telling(ledger.bars)]:
                 lost = lost_of(notes, own.get(key, []), secret)
-                self._lost.setdefault(key, {})[f"backup {backup}"] = lost
+                # A dataset that is newer than the restored backup may come back with another id.
+                owed_by = key if key in own else ledger.dataset.name
+                self._lost.setdefault(owed_by, {})[f"backup {backup}"] = lost
 
     def require(self, restored: States) -> None:
         """Once the tables have the loss. Each backup then counts like a site that remembers."""

@@ -53,7 +53,8 @@ logger = logging.getLogger(__name__)
 class _State(Struct):
     secret: bytes = b""  # drawn at the site's first start, so that every backup has it
     heard: dict[str, dict[str, list[bytes]]] = {}  # by other site and `drop_key`, oldest first
-    lost: dict[str, dict[str, Lost]] = {}  # by `drop_key` and the site that remembers it
+    # By `drop_key`, or by name for whichever dataset has that; then by who remembers it.
+    lost: dict[str, dict[str, Lost]] = {}
     loss_us: int = 0  # when the loss was found that `lost` is of
 
 
@@ -121,12 +122,13 @@ class ErasureMemory:
         site, state = self._site, self._table.state
         if state.loss_us not in self._unsettled_us():
             return
+        owing = {name: (name, list[Bar]()) for name in state.lost if "/" not in name}
         for key, ledger in self._ledgers().items():
-            losts, name = state.lost.get(key, {}).values(), ledger.dataset.name
-            notes = max(
-                (erasure_order.unrepeated(x, ledger.bars) for x in losts), key=len, default=[]
-            )
-            count = max((erasure_order.uncounted(x, ledger.bars) for x in losts), default=0)
+            owing[ledger.dataset.name] = key, ledger.bars
+        for name, (key, bars) in owing.items():
+            losts = (state.lost.get(name, {}) | state.lost.get(key, {})).values()
+            notes = max((erasure_order.unrepeated(x, bars) for x in losts), key=len, default=[])
+            count = max((erasure_order.uncounted(x, bars) for x in losts), default=0)
             if notes or count:
                 what = _listed(notes) if notes else f"{count}, which a wiped site can only count"
                 yield Finding(
