@@ -56,7 +56,7 @@ MISTAKES = {
     "shards-follow-the-stored-size": Mistake(
         "resumed",
         "algorithm/snapshot.py",
-        "count = shard_count(int(size[0]), int(size[1]), layout.columns)",
+        "count = shard_count(int(size[0]), int(size[1]), self._layout.columns)",
         "count = guess << (self._source.size_bound[0] > size[0])",
     ),
     "a-late-site-brings-no-rows": Mistake(

@@ -290,7 +290,8 @@ class Nights:
         x = self.books.matrix(self.sites, day + timedelta(1 - self.window_days), catalogue)
         result = [np.load(out / f"{n}.npy") for n in ("components", "explained_variance", "mean")]
         cost = manifest["quality"]["privacy_cost"]
-        verdict = accuracy.check([x], *result, privacy_cost=cost or 0.0)
+        bound = manifest["privacy"] and manifest["privacy"]["row_bound"]
+        verdict = accuracy.check([x], *result, privacy_cost=cost or 0.0, row_bound=bound)
 
         assert (manifest["job"], sorted(manifest["cuts"])) == (job, self.sites)
         assert (manifest["parent"], manifest["warm"]) == (self._version, bool(self._version))
