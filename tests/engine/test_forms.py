@@ -29,8 +29,8 @@ def test_a_job_ends_with_a_refusal_that_names_the_author(tmp_path, monkeypatch):
 
     async def store_a_short_tally(site, address, payload):
         if address == ("moments", 0, 0, "b"):
-            sizes, *rest = unpack(payload, 2**20)
-            payload = pack(sizes, *(array[:-1] for array in rest))
+            *rest, sums = unpack(payload, 2**20)
+            payload = pack(*rest, sums[:-1])
         await store(site, address, payload)
 
     def fit(sites):
