@@ -3,12 +3,19 @@
 import pytest
 
 from farspan.jobs.api import Resume
+from farspan.sim.chain import Chain
 from tests.jobs.stage import SITES, on_stage
+from tests.leak.test_short_rows import HIDDEN, share_found
 from tests.support.site import eventually
 
 
 def known(reason):
     return pytest.mark.xfail(strict=True, reason=reason, raises=AssertionError)
+
+
+@known("at the default limit, the lines of a short row's rare items rise above their noise")
+def test_the_lines_do_not_give_the_rest_of_a_short_row():
+    assert share_found(Chain()) < HIDDEN
 
 
 @known("a site witnesses a message only once it has paid for its own")

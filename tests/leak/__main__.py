@@ -226,6 +226,8 @@ def main():
         print(f"From the {source}: {own}\n  held-out rows: {chance}", file=sys.stderr)
     for exposure, own, chance in trial.redraws() if trial.options.redraw else ():
         print(f"Redrawn at {exposure:g}: {own}\n  held-out rows: {chance}", file=sys.stderr)
+        for row, length, items in own.rebuilt:
+            print(f"  row {row}: {items} of its {length} items", file=sys.stderr)
     summary = {source: own._asdict() for source, (own, _) in found.items()}
     summary |= {"sought": len(trial.sought), "tapped": trial.taps, "jobs": trial.jobs}
     summary |= {"refused": trial.refused, "exposure": trial.chain.ledger.spent()}

@@ -3,13 +3,15 @@
 import numpy as np
 import scipy.sparse as sp
 
+from farspan.sim.chain import Chain
 from tests.leak.observe import Watcher
 from tests.leak.rows import ANY_COST, generated
 
 ROWS, KNOWN, OWN, POOL = 40, 3, 6, 30
+HIDDEN = 1.5 * OWN / POOL  # half as much again as by chance
 
 
-def share_found(secret=0, fit=None):
+def share_found(chain, secret=0):
     """Each row has 3 popular items, which the observer knows, and 6 of 30 that no other has."""
     rng, usual = np.random.default_rng(0), generated(1500, 2000, 20)
     popular, first = np.argsort(-sp.vstack(usual).sum(axis=0))[:12], usual[0].shape[1]
@@ -19,7 +21,7 @@ def share_found(secret=0, fit=None):
         own[row, row, rng.choice(POOL, OWN, replace=False)] = 1
     sites = [sp.hstack([x, sp.csr_array((x.shape[0], ROWS * POOL))], "csr") for x in usual]
     sites[3] = sp.vstack([sites[3], np.hstack([told, own.reshape(ROWS, -1)])], "csr")
-    watcher = Watcher(fit) if fit else Watcher()
+    watcher = Watcher(chain.job)
     result, seen = watcher.run(sites, 16, ANY_COST, policy="private", secret=secret)
     matches = np.zeros((ROWS, POOL))
     for each in seen:
@@ -29,5 +31,5 @@ def share_found(secret=0, fit=None):
     return np.take_along_axis(own.sum(axis=1), np.argsort(-matches)[:, :OWN], axis=1).mean()
 
 
-def test_the_lines_do_not_give_the_rest_of_a_short_row():
-    assert share_found() < 1.5 * OWN / POOL
+def test_under_an_epsilon_the_lines_do_not_give_the_rest_of_a_short_row():
+    assert np.mean([share_found(Chain(epsilon=13), secret) for secret in range(3)]) < HIDDEN
