@@ -125,7 +125,8 @@ def test_a_private_window_goes_on_the_next_night(archive, tmp_path):
 
         manifest, second = night(), night()
     days = window["days"][2:]
-    trusted = archive.name not in ("040411f.tar.xz", "0.2.0.tar.xz", "0.3.0.tar.xz")
+    unbounded = "040411f", "0.2.0", "0.3.0", "0.4.0", "23cf76c"  # their versions have no row bound
+    trusted = archive.name.removesuffix(".tar.xz") not in unbounded
     assert (manifest.version, manifest.parent, manifest.warm) == (3, 2, trusted)
     assert (second.version, second.parent, second.warm) == (4, 3, True)
     assert {str(cut.first_day) for cut in manifest.cuts.values()} == {days[0]}
