@@ -63,6 +63,9 @@ Where noise drowns most items, at k = 64, as variance lost and recall@20 over ex
 - **Mixing earlier scores in long steps.** Their float32 errors grew thirtyfold a pass, and a job that had converged drifted to 1.9% missed. Only the step is multiplied now: 0.05%.
 - **Coarse rounding in the opening passes** hid how far lines still moved, so jobs stopped after two rounds: 1.9% missed for 0.6% reported.
 - **A check with a fixed share of the exposure.** 16 of 89 cheap jobs reported over 0.8%. It now buys the precision that it needs from the spare exposure.
+- **Dividing scores by their direction's last value.** A weak direction takes in what noise leaves of the strong ones, and its scores then took the whole cap. A job on 3,000 x 15,000 resolved nothing, and one beside an income column reported a variance 1,400 times too high. Values now have floors: 0.78% missed in the first.
+- **Trusting the value of a column that was scaled down.** The cap still took part of it, so it sank through the order, and a night lost that component: over 9% missed for 2.3% reported. Such a value now cannot fall in a pass.
+- **Leaving out negative sums that noise may explain,** even in centred columns. Nights' means were 10 to 21 off on answers from 1 to 100.
 - **Moments of uncentred years.** The mean's error passed for variance, up to 800 times the true total. Such columns are now centred by a first count, and counted again.
 
 ## The cost's fit

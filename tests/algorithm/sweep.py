@@ -109,6 +109,8 @@ def faults(sites, result, settings):
     off = (abs(variances - along) / np.maximum(np.minimum(along, variances), floor)).max()
     allowed = (quality.variance_error or np.inf) if private else 0.01
     want(off <= allowed, f"a variance is {off:.1%} off its component's")
+    off = abs(variances - along).max() / max(total, zero)  # which holds if no error is stated too
+    want(off <= 0.1, f"a variance is off by {off:.1%} of the total")
     if quality.residuals:
         clear = along > 100 * zero
         true = np.linalg.norm(image - w * along, axis=0)[clear] / along[clear]

@@ -41,12 +41,16 @@ class Seen(NamedTuple):
     scales: np.ndarray | None = None  # of each item's cap and noise; infinite if it did not cross
     breadth: float = np.inf  # as in `strips.Shape`
     least: float = 1
+    short: float = 1  # as in `bounded.Lines.capped`
 
     def weights(self, rows, scores):
         """For how much each row counted, as a column."""
         values = rows.data / (1 if self.scales is None else self.scales[rows.indices])
         spread = np.sqrt(squared_lengths(rows.indptr, values) / self.breadth)
         reach = np.maximum(spread, peaks(rows.indptr, values)).clip(self.least)
+        largest = peaks(rows.indptr, rows.data).clip(1e-15)
+        entries = squared_lengths(rows.indptr, rows.data) / np.square(largest)
+        reach = reach * np.sqrt(self.short / entries.clip(1, self.short))
         return (1 / (np.linalg.norm(scores, axis=1) * reach).clip(1))[:, None].astype("f4")
 
 
@@ -134,13 +138,14 @@ class Watcher:
             lines, shape, scale = np.zeros_like(w), strips.shape, strips.scale
             lines[np.isfinite(strips.scales)] = heard.values / cap
             gains = (scale * scale / np.sqrt(frame.values / strips.n) / cap).astype("f4")
-            sizes = strips.scales, shape.breadth, shape.least / scale
+            sizes = strips.scales, shape.breadth, shape.least / scale, short
             return Seen(w, lines, gains, heard.variance**0.5 / cap, heard.masked, *sizes)
 
         def note(heard, sums):
             self._products.append(partial(product, heard, sums.line_bound))
 
         if is_observer(strips.site):
+            short = passes.SHORT_ROW if strips.loud else 1
             w, self._next["residual"] = await by_item(strips, frame.w), note
 
     def _expect(self, kind, left, right):

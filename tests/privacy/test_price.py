@@ -44,14 +44,10 @@ def assert_honest(matrices, result, **options):
     solution = result.solution
     cost, found = solution.quality.privacy_cost, (result.components, solution.explained_variance)
     matrices = bounded(matrices, solution.row_bound)
-    accuracy = check(matrices, *found, result.mean, privacy_cost=cost, **options)
+    allowed = cost + 1e-3 / 1.25  # the contract's 0.1% for the check's own error is not in `check`
+    accuracy = check(matrices, *found, result.mean, privacy_cost=allowed, **options)
     empty = cost == 1 and not result.components.any(axis=1).all()
-    # The contract's 0.1% for the check's own error is not in `check`.
-    near = accuracy.missed <= 2e-3 + 1.25 * cost and accuracy.orthogonality_error < 1e-3
-    assert accuracy.passes or near or empty, (
-        accuracy,
-        cost,
-    )
+    assert accuracy.passes or empty, (accuracy, cost)
     return accuracy
 
 

@@ -203,17 +203,20 @@ class Lines:
         return np.asarray(np.maximum(sizes[:, 2] / math.sqrt(breadth), sizes[:, 3]).clip(least))
 
     def capped(
-        self, name: str, scores: Block, cap: float, breadth: float, least: float
+        self, name: str, scores: Block, cap: float, breadth: float, least: float, short: float = 1
     ) -> tuple[Sum, Block]:
         """The sum, and the scores as they were scaled down and rounded for it.
 
         A row x with scores b adds x[j] b to line j. Over the scales, that is at most `cap` in
         each line, and `cap * sqrt(breadth)` in all. No b is longer than `cap / least`.
+        A row of fewer than `short` equal entries gets that share of the cap's square.
         """
         rows, step = self._rows, math.ldexp(cap / least, -_SCORE_BITS)
 
         def rounded(make: Deferred, sizes: Deferred) -> Array:
-            z, most = make(), cap / (self.reach(sizes(), breadth, least) * step)
+            z, own = make(), sizes()
+            most = cap / (self.reach(own, breadth, least) * step)
+            most *= _factors(own[:, 1] * math.sqrt(short), own[:, 0]) if short > 1 else 1
             spans = (slice(first, first + _CHUNK_ROWS) for first in range(0, len(z), _CHUNK_ROWS))
             chunks = [_integers(z[span], step, most[span]).astype(np.int16) for span in spans]
             return np.concatenate([np.zeros((0, scores.width), np.int16), *chunks])

@@ -33,7 +33,7 @@ _DOUBT = 2e-4, 8e-4  # about the cost, for which a check spends more
 
 _OPENING = 2, 1  # passes before round 0
 _FIRST_PASS = 0.03, 0.15  # of a first job's passes' exposure, and the same if noise is loud
-_LOUD_FORECAST, _LOUD, _LOUD_SPARES = 0.02, 0.07, 2  # the first two are costs of the noise
+_LOUD_FORECAST, _LOUD, _LOUD_SPARES = 0.01, 0.07, 2  # the first two are costs of the noise
 # From this last value over the kth, Rayleigh-Ritz also takes in the two earlier passes' directions.
 _FLAT, _GRAM = 0.75, 0.15  # the last is its share of a pass's exposure
 _HORIZON = 10  # nights, over which a night's caps expect its noise to be averaged
@@ -118,7 +118,7 @@ class Course:
             step = await estimate.stepped(strips, old, dose, turning, pace.is_opening)
             flat = max(flatness(step.values, k) / 2, 1)
             last = pace.note(step.moved * flat, step.cost * flat, self.spare)
-            strips.loud |= not self.warm and len(self.history) > 1 and step.cost > _LOUD
+            strips.loud |= not self.warm and len(self.history) > 2 and step.cost > _LOUD
             self.history.append(float(step.values[:k].sum()))
             self.missed = pace.missed
             strips.source.converging(self.missed, [each / strips.trace for each in self.rounds])
@@ -194,7 +194,7 @@ class Course:
         if np.square(found.mix[m:, near]).sum() < _ENTERING:
             b.drop()
             return None
-        values = found.values[:m].clip(strips.least_value)
+        values = estimate.floored(strips, found.values[:m], k)
         order = estimate.beside_noise(found.mix[:m, :m], a.values, values)
         order = np.vstack([order, np.pad(found.mix[m:, :m], ((0, 0), (0, 1)))])
         return Step(strips.kept(mixed([old.table, b.w], order)), values, 0, 0)
@@ -213,7 +213,7 @@ class Course:
         measured = await price.price(strips, self.probes, old.frame, found, hidden, probing)
         if self.job.settings.rounds is not None:  # the passes may have ended far from their goal
             measured = measured._replace(cost=min(measured.cost + (self.missed or 0), 1))
-        return old.turned(strips, found.mix, found.values), measured
+        return old.turned(strips, found.mix, measured.scale * found.values), measured
 
     def is_dearer(self, cost: float) -> bool:
         """Whether a night has lost so much against its parent that it should spend more."""

@@ -31,6 +31,7 @@ _USEFUL = 0.05  # of a value: the noise on a whole row of a Gram matrix
 LOUD_COSINE = 0.68  # of a line without noise, if noise drowns most others
 _COUNTED, _UNCOUNTED = 2.5, 0.58  # deviations of a mass, under which no cosine is above that
 _MOST_MAGNIFIED = 3
+_FLOORS = 0.01, 0.4  # of the components' mean value, and of their least
 _SEED = 1e-4  # the length of the random part of an inherited direction
 
 
@@ -53,7 +54,7 @@ class Estimate(NamedTuple):
 
     def floored(self, strips: Strips) -> "Estimate":
         """With no value that is too small to divide by."""
-        values = _alive(strips, self.frame.values)
+        values = floored(strips, self.frame.values, strips.k)
         return self._replace(frame=self.frame._replace(values=values))
 
 
@@ -66,10 +67,14 @@ class Step(NamedTuple):
     cost: float  # as in `passes.Product`
 
 
-def _alive(strips: Strips, values: Array) -> Array:
-    """A direction that had no variance may have any by now, so it counts as the weakest other."""
-    alive = values > strips.least_value
-    return np.where(alive, values, values[alive].min(initial=max(values.max(), strips.least_value)))
+def floored(strips: Strips, values: Array, judged: int) -> Array:
+    """Values to divide scores by.
+
+    A weak direction takes in what noise has left of the strong ones, so by the next pass it may
+    have far more variance. Its scores would then take up the whole cap.
+    """
+    least = max(_FLOORS[0] * values[:judged].mean(), strips.least_value)
+    return np.asarray(values.clip(max(least, _FLOORS[1] * values[:judged].min())))
 
 
 def beside_noise(mix: Array, old: Array, new: Array) -> Array:
@@ -164,7 +169,7 @@ async def inherited(strips: Strips) -> Estimate:
     old = await strips.source.parent_solution()
     values = np.r_[old.explained_variance, old.spare_variances or []][: strips.m]
     values = np.pad(values, (0, strips.m - len(values)), "edge") * strips.scale**2 * n
-    values = _alive(strips, np.nan_to_num(values).clip(0, 4 * n))
+    values = floored(strips, np.nan_to_num(values).clip(0, 4 * n), strips.k)
 
     def aged(strip: int, table: Array) -> Array:
         left, spreads = strips.of(items.left, strip), strips.of(strips.spreads, strip)
@@ -201,13 +206,15 @@ async def stepped(
         """Each pair is seen twice. It has less noise in the column of the weaker one."""
         sizes = n * product.kept * deviations[:, None] / product.divisors
         seen = mirrored(((product.inside + along) / sizes).T)
+        few = np.flatnonzero(product.divisors > 1)  # the cap may still take much of their values
+        seen[few, few] = seen[few, few].clip(1)
         noise = mirrored((np.sqrt(blur.clip(1e-300))[:, None] / sizes).T)
         own = shrink.gram(seen, noise, judged, m)[0] * np.outer(deviations, deviations) * n
         values, turn = own.diagonal(), np.eye(m)
         if turning:
             values, turn = (a[..., ::-1] for a in np.linalg.eigh(own))
         least = np.minimum(chance, frame.values) @ np.square(turn) * _LEAST_VALUE
-        return np.maximum(values, least.clip(strips.least_value)), turn
+        return floored(strips, np.maximum(values, least), judged), turn
 
     values, turn = await strips.site.compute(ritz)
     capped, noise = values * product.kept, np.square(units) @ np.square(turn)

@@ -27,6 +27,7 @@ CHURN = 0.07  # of what chance gives a figure: the variance of its move in a nig
 _MEMORY = 16  # nights, over which a figure's noise averages out
 _MOST_RECOUNT, _RECOUNT_SHARE = 0.18, 0.25  # its exposure, and its share of what a night may spare
 _SURE, _FALLEN, _EMPTY = 5.5, 4, 3  # deviations: of one item among all, of a fall, and of no rows
+_COUNTABLE = 1.5  # deviations. The fall of a smaller mass is mostly noise.
 _RISEN = 0.8  # of an item's mass. Noise seldom takes that so far above the truth.
 _OFF_CENTRE = 0.7  # the mean's share of the rows' squares, from which its columns are centred
 _AWAITED_BANDS = 64
@@ -64,7 +65,9 @@ class _Seen(NamedTuple):
         return _Seen(sums, mass, other.noise * math.sqrt(share))
 
 
-async def _seen(outlet: Outlet, job: Job, kind: str, sums: bounded.Sum, exposure: float) -> _Seen:
+async def _seen(
+    outlet: Outlet, job: Job, kind: str, sums: bounded.Sum, exposure: float, centred: bool = False
+) -> _Seen:
     site, bands = outlet.site, job.layout.bands
     released = await outlet.release(kind, sums, exposure, Route(job.split(site, bands)), True)
 
@@ -72,10 +75,13 @@ async def _seen(outlet: Outlet, job: Job, kind: str, sums: bounded.Sum, exposure
         return await site.compute(await released.part(band))
 
     def signed(parts: list[Array]) -> _Seen:
-        """The sums of negative values are left out if noise may be all that they have."""
+        """The sums of negative values are left out if noise may be all that they have.
+
+        Columns that have been `centred` surely have some.
+        """
         above, below = np.concatenate(parts).T
         noise = math.sqrt(released.variances(0)[0, 0])
-        if max(below.max(), below.sum() / math.sqrt(len(below))) < _SURE * noise:
+        if not centred and max(below.max(), below.sum() / math.sqrt(len(below))) < _SURE * noise:
             return _Seen(above, above, noise)
         return _Seen(above - below, above + below, noise * math.sqrt(2))
 
@@ -117,8 +123,9 @@ def offsets(outlet: Outlet, mean: Array, survey: Survey) -> Array:
 
 def _have_gone(seen: _Seen, old: Array) -> bool:
     """Whether one item has surely lost nearly all its rows, or more seem to than have doubled."""
-    moves, far = (seen.mass - old) / seen.noise, abs(seen.mass - old) > 0.75 * old
-    falls, rises = (np.count_nonzero((sign * moves > _EMPTY) & far & (old > 0)) for sign in (-1, 1))
+    moves = (seen.mass - old) / seen.noise
+    far = (abs(seen.mass - old) > 0.75 * old) & (old > _COUNTABLE * seen.noise)
+    falls, rises = (np.count_nonzero((sign * moves > _EMPTY) & far) for sign in (-1, 1))
     return bool((moves[far] < -_SURE).any() or falls - rises > _EMPTY * math.sqrt(2 * rises + 1))
 
 
@@ -132,10 +139,11 @@ async def counted(
     """
     warm, more = job.layout.inherited > 0, 0.0
     own = sums(f"moments {outlet.planned}", (survey.row_bound, survey.value_bound))
-    seen = await _seen(outlet, job, "moments", own, exposure := outlet.share(*_SHARES[warm]))
+    count = partial(_seen, outlet, job, "moments", own, centred=bool(offsets.any()))
+    seen = await count(exposure := outlet.share(*_SHARES[warm]))
     most = min(_RECOUNT_SHARE * (outlet.most - outlet.usual), _MOST_RECOUNT)
     if most > 2 * exposure and await outlet.site.compute(_have_gone, seen, old[1]):
-        seen = seen.joined(await _seen(outlet, job, "moments", own, more := most))
+        seen = seen.joined(await count(more := most))
     return await outlet.site.compute(_items, outlet, job, survey, seen, old, offsets, more)
 
 

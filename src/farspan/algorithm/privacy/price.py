@@ -30,7 +30,8 @@ _DEAR, _FEW_ROWS = (0.01, 0.025), 2  # costs, and rows at the bound for each of 
 _ROUGH = 0.1  # rough components touch the true ones too little to show how strong those are
 _DRIFT = 0.3  # of its cost: the deviation of what a night adds
 _MOST_NOISE = 0.25  # on the probes, over a residual's square, for that to be reported
-_FORECASTS = 1.5, 40  # times what the noise alone costs at best, and at worst
+_EXCESS, _LEAST_SCALE = 1.05, 0.3  # of the values over the trace, and of what mends that
+_FORECASTS = 0.75, 40  # times what the noise alone costs at best, and at worst
 
 
 class Probing(NamedTuple):
@@ -50,6 +51,7 @@ class Price(NamedTuple):
     residuals: Array  # relative to the values; none if noise hides them
     variance_error: float | None
     agreement: float  # about the squared cosine between the components and the exact ones
+    scale: float  # a factor on the values that were found
 
 
 async def totals(strips: Strips, frame: Frame, found: Ritz, exposure: float) -> tuple[float, float]:
@@ -157,7 +159,9 @@ async def price(
     n, k, (values, spares) = strips.n, strips.k, np.split(found.values, [strips.k])
     trace, lost = await totals(strips, frame, found, _TOTALS * probing.most)
     own = frame._replace(mix=frame.mix @ found.mix[:, :k], values=values.clip(strips.least_value))
-    trace = max(trace, values.sum())
+    # The trace has a looser cap and less noise, so values that far exceed it are the ones at fault.
+    scale = max(trace / values.sum(), _LEAST_SCALE) if values.sum() > _EXCESS * trace > 0 else 1.0
+    trace = max(trace, scale * values.sum())
     # A residual's worth depends on the variance along it, which lies between chance and the spares.
     weakest = spares[-1] if len(spares) else values[-1]
     chance = (trace - values.sum()) * (1 / strips.effective_count + 1 / n)
@@ -186,9 +190,9 @@ async def price(
     cost = min(missed / (captured + missed or 1), 1) if captured else 1.0
     clear = (noise <= _MOST_NOISE * squares).all() and kept > 0.99 and sure.all()
     error = float(((found.errors[:k] + lost) / sure).max()) if sure.all() else None
-    return Price(
-        trace, float(cost), (np.sqrt(squares) * reciprocal(values))[: k * clear], error, agreement
-    )
+    error = None if error is None else float(1 - scale + scale * error)
+    residuals = (np.sqrt(squares) * reciprocal(values))[: k * clear]
+    return Price(trace, float(cost), residuals, error, agreement, float(scale))
 
 
 async def forecast(strips: Strips, probes: Probes, exposure: float) -> tuple[float, float]:
