@@ -10,7 +10,7 @@ os.environ.setdefault("FARSPAN_VALIDATE", "1")  # nodes check the rows' table af
 # These take a minute or more, so they start first, in this order.
 LONGEST = """
     campaign/test_private_campaign campaign/test_campaign jobs/test_lifecycle jobs/test_faults
-    scenarios/test_fortnight inputs/test_random_loaders
+    scenarios/test_fortnight inputs/test_random_loaders privacy/test_ratings jobs/test_disputes
     engine/test_contract jobs/test_late_sites engine/test_replay test_fit jobs/test_losses
     border/test_relay versions/test_faults rows/test_processes algorithm/test_pinned
     privacy/test_price jobs/test_calendar rows/test_faults scenarios/test_week engine/test_lasting
