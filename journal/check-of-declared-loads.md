@@ -49,6 +49,7 @@ All ran on one busy machine. A campaign's command is `python -m tests.campaign` 
 | twins, the former solver | d07169c | 14, 3 restores | 6 jobs, 30 readings of exposure | same bits, none fell |
 | twins, `epsilon = 400` | 2ae49eb | 20, 3 restores | the same, and of epsilon | same bits, none fell |
 | twins, with erasures and rows over the bound | 9551b6b | 30, 3 restores | the same | same bits, none fell |
+| the same, another seed | 07f015e | 16, 3 restores | the same | same bits, none fell |
 | `--sites 2 --nodes 6 --zones 3 --policy open --seed 7101` | 4cb588d | 51, 2 disasters | 889 batches, 19 committed jobs | kept |
 | the same with `--copies 3 --power-loss --seed 7105` | 3e8d71d | 78, 2 disasters | 1,623 batches, 17 committed jobs | kept |
 | `--policy private --seed 7106` | 2ae49eb | 62, 2 disasters | 1,317 batches, 15 committed jobs | kept |
@@ -63,18 +64,21 @@ Two more runs of the races did not end. Seed 2 was stopped when it met the repea
 
 ## What is open
 
-**With two private sites, the campaign fails.** No fault is the cause: every version has its twin's bits and the right number of rows.
+**With two private sites, the campaign failed on 144e646, and has not been run since.** No fault is the cause: every version has its twin's bits and the right number of rows.
 
-- Two versions with k = 56 miss 59.8% and 56.3% of the variance, and report costs of 45.0% and 41.8%, which is past the bound. `tests/known/test_high_costs.py` shows it in one process.
+- Two versions with k = 56 miss 59.8% and 56.3% of the variance, and report costs of 45.0% and 41.8%, which is past the bound.
+  `test_high_costs.py` showed it in one process. Since 064e823 that case is just within its bound, and `tests/known/test_fresh_jobs.py` has others that are not.
 - The means of three cold jobs have 12% more noise than the campaign allows. Their `mean_noise` says so truly.
 - In four noisy nights the variances' sum is 3.1 to 5.4% off, where 3% is allowed.
 
 The new solver is also less accurate on those rows, 4,500 at each of two sites, under the same allowance. Its noise now covers a row's largest value in full, so an allowance buys more privacy than it did.
 
-| allowance, at k = 56 | true miss at 23cf76c | true miss now | cost now |
+| allowance, at k = 56 | true miss at 23cf76c | at 144e646 (its cost) | at 07f015e (its cost) |
 | --- | --- | --- | --- |
-| 3, as for a first job | 5.4% | 12.4 to 12.6% | 13.7 to 14.0% |
-| 0.265, as for a much later cold job | 17.0 to 17.6% | 74 to 77% | 59 to 61% |
+| 3, as for a first job; 2 draws | 5.4% | 12.4 to 12.6% (14%) | 24.2 to 24.3% (22 to 23%) |
+| 0.265, as for a much later cold job; 2 or 3 draws | 17.0 to 17.6% | 74 to 77% (59 to 61%) | 75 to 99.7% (61 to 100%) |
+
+So 064e823 doubled a first job's miss on these rows.
 
 ## What was found and fixed
 
@@ -113,10 +117,10 @@ Changed files were read as differences from 23cf76c. Removed files were compared
 | `campaign/validators.py` | **Weaker.** A private variance had to be within 1%, and now within the version's own `variance_error`. In one run that was 14 to 320%, and 14 of 15 versions were over 1% off, by up to 4.2%. Only the 3% on their sum binds. |
 | `campaign/night_validators.py` | Weaker, with reason: a site that has lost its renewals may be over its limit. |
 | `privacy` | **Weaker.** Variances went from 1% to 10%, the total variance from 0.2% to 2.5%, and limits on ratings and on quiet nights' exposure rose. Twenty cases are expected failures, most of which passed before. One is of the trace of erased users on rare items. |
-| `privacy/test_price.py` | **Weaker.** `assert_honest` accepts a miss within the bound in place of the whole check. A trend's cost may now be overstated. |
+| `privacy/test_price.py` | **Weaker, partly restored.** `assert_honest` skipped most of its check, and makes it again. A trend's cost may now be overstated. |
 | `privacy/test_hidden_rows.py` | **Weaker.** Nights beside small sites spend 0.058, and pass only since the limit went from 0.05 to 0.1. |
 | `algorithm/sweep.py` | Stricter where `variance_error` is stated. **No variance is checked** where it is null. |
-| `algorithm/test_lasting.py`, `engine/test_lasting.py` | As strict, but with a row bound above every row. The last run of the twins had rows over it. |
+| `algorithm/test_lasting.py`, `engine/test_lasting.py` | As strict, but with a row bound above every row. The last two runs of the twins had rows over it. |
 | `algorithm/test_{crashes,attempts}.py`, `leak/test_single_rows.py` | As strict, for the messages that remain. |
 
 Every private check now compares with the bounded rows, and takes the version's own `row_bound` on trust.
