@@ -41,7 +41,11 @@ async def metered_by_link(w):
     return links
 
 
-def test_a_cut_link_is_spread_over_the_relays_and_every_hop_is_metered(tmp_path):
+def test_a_cut_link_is_spread_over_the_relays_and_every_hop_is_metered(tmp_path, monkeypatch):
+    # Both relays are equally far. A busy machine would measure otherwise, and favour one.
+    speed = link.Link._speed
+    monkeypatch.setattr(link.Link, "_speed", lambda *each: speed(*each)._replace(round_trip_s=0.04))
+
     async def scenario():
         async with world(tmp_path, "abcd", WAN) as w:
             w.links.change(BOTH_WAYS, cut=True)
