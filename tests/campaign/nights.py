@@ -98,6 +98,7 @@ class Nights:
         home = next(model.home for model in models if model.spec.name == self._name)
         insist("a deletion", lambda: [self._workload.clients[home].jobs.delete_model(self._name)])
         self._model = replace(self._model, k=self._model.k % 3 + 2)
+        self._workload.renew_budgets()  # its first job is cold, and the other dataset shares them
         self._declare(home)
 
     def _declare(self, home: str) -> None:

@@ -207,7 +207,7 @@ class Workload:
 
         A private job sends that much only under a first job's allowance.
         """
-        self._renew_budgets()
+        self.renew_budgets()
         request = self._capped(1)
         with fault:
             self.wave([(self.members[-1], request, None)])
@@ -300,7 +300,7 @@ class Workload:
             self._estimate_bytes, exposure.standings = prediction.wan_bytes, prediction.exposure
         return not exposure.error
 
-    def _renew_budgets(self) -> None:
+    def renew_budgets(self) -> None:
         for site in self.members:
             with self._record.during(Renew(site=site)):
                 for dataset in (self.setup.dataset, self.setup.windowed):
@@ -335,7 +335,7 @@ class Workload:
             wave.link_bytes = count() - before if count else None
         polls = (poll for poll in self._record.of(Poll) if poll.job in wave.jobs and poll.status)
         if any(NO_ROOM in (poll.status.reason or "") for poll in polls):
-            self._renew_budgets()
+            self.renew_budgets()
 
     def _run_job(self, job: str, site: str, request: JobRequest, cancel_s: float | None) -> None:
         self._begun_s.setdefault(job, time.monotonic())
