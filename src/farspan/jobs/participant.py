@@ -429,14 +429,16 @@ class Participant:
         )
 
     def _note(self, progress: Progress) -> None:
-        if self.progress and self.progress.round != progress.round:
+        before = self.progress
+        if not before or (before.phase, before.round) != (progress.phase, progress.round):
             self.trouble = None
         self.progress = progress
 
     def _reach(self, stage: Stage, doing: str) -> None:
-        self.stage = max(self.stage, stage)
+        if stage > self.stage:  # a new try that gets only as far as the last has mended nothing
+            self.stage, self.trouble = stage, None
         self.doing = doing
-        self.trouble = self.obstacle = None
+        self.obstacle = None
         self._since_s = time.monotonic()
         self._site.changed.fire()
 
