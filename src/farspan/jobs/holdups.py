@@ -24,10 +24,7 @@ class Holdup:
         self._since_s = 0.0
 
     def lasting(self) -> Finding | None:
-        """Each new try hides its error for a moment, so only `watch` ends that one."""
-        now = self._look()
-        is_between_tries = now is None and self._found and self._found.kind == "error"
-        return self._found if is_between_tries or _same(self._found, now) else None
+        return self._found if _same(self._found, self._look()) else None
 
     def age_s(self) -> float:
         return time.monotonic() - self._since_s if self.lasting() else 0.0
@@ -37,10 +34,8 @@ class Holdup:
         while True:
             before, before_s = self._look(), time.monotonic()
             await asyncio.sleep(every_s)
-            after = self._look()
-            now = after if _same(before, after) else None
-            goes_on = self._found and self.lasting() and (before or after)
-            if not (_same(now, self._found) or goes_on):
+            now = self._look() if _same(before, self._look()) else None
+            if not _same(now, self._found):
                 self._found, self._since_s = now, before_s
                 every_s = min(SLOWING * every_s, LONGEST_S)
                 on_change()
