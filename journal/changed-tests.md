@@ -84,3 +84,4 @@ It no longer checks that streams are added while messages are still being publis
 | The campaign's model that is made anew | Its cold job was refused, since both datasets now share one budget. | The admins renew the budget first. | **Not quite.** No check changed, but the renewal would hide a refund by the model's deletion, or a wrongful refusal of its first job. Reading the ledger before the renewal would mend the first. |
 | `campaign/test_private_campaign.py`, promises | A night with an exposure of 0.001 had variances that added up to 3.4% too much, for a limit of 3%. Whether a run meets that depends on its timing. | The validator and its limit stay, so the campaign's command still reports it. The test passes over that one finding if the job had under 0.5 of exposure and the sum is under 10% too high. `known/test_variances.py` fails on it in every run. | **No.** It is an open bug of the solver, and the exception must go with it. |
 | `scenarios/test_readers.py`, private | The AUC fell by 0.024 in a month, for a limit of 0.02, with the same bits in every run. Taking out the rule for short rows did not mend it. | That one check is an expected failure. The others still hold, and so does a limit of 0.03. | **No.** It is an open bug. |
+| `test_fit.py`, the demo's bytes | Calls that no job pays for may have 32,000 bytes from a second before the cutoff on. When loading was quick, that second held the sites' first greetings, and the sum was about 36,000, of which 9,600 came during the job. | The limit covers the time from the cutoff on. | The same while a job exists. It no longer bounds the second before. |

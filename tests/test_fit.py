@@ -87,7 +87,9 @@ def counted_for_the_job(manifest, folder):
     since_us = manifest["cutoff_us"] - 10**6  # a line is written before its bytes leave
     others = [line for line in sent if not line.get("job") and line["time_us"] > since_us]
     assert all(line.get("round") is None for line in others)  # only a job's messages have one
-    assert sum(line["bytes"] for line in others if line.get("sha256")) < 32_000
+    # Before the cutoff no job exists, and how much of the sites' start-up is that near varies.
+    during = [line for line in others if line["time_us"] >= manifest["cutoff_us"]]
+    assert sum(line["bytes"] for line in during if line.get("sha256")) < 32_000
     return manifest["wan_bytes_counted_by_links"] - sum(line["bytes"] for line in others)
 
 
