@@ -8,7 +8,7 @@ import math
 
 import numpy as np
 
-from farspan.algorithm.privacy import estimate, gram, lookout, price
+from farspan.algorithm.privacy import estimate, gram, lookout, price, variances
 from farspan.algorithm.privacy.estimate import Estimate, Step
 from farspan.algorithm.privacy.lookout import Probes, Sight
 from farspan.algorithm.privacy.pace import Pace
@@ -48,6 +48,8 @@ _DEARER = 1.5  # times its parent's cost, from which a night makes further passe
 
 class Course:
     """One job. Call `forecast` first, unless it has a `parent` to go on from."""
+
+    variances: variances.Variances  # by the last check
 
     def __init__(self, strips: Strips, parent: Solution | None) -> None:
         self.strips, self.outlet, self.job = strips, strips.outlet, strips.job
@@ -210,10 +212,14 @@ class Course:
         most = min(exposure + _CHECK_SPARE[self.warm] * self.spare, _MOST_CHECK)
         doubt = max(_DOUBT[self.warm], self.before / 5)
         probing = price.Probing(exposure, max(most, exposure), doubt, self.before)
-        measured = await price.price(strips, self.probes, old.frame, found, hidden, probing)
+        self.variances = await variances.measured(
+            strips, old.frame, found, variances.TOTALS * probing.most
+        )
+        trace = self.variances.trace
+        measured = await price.price(strips, self.probes, old.frame, found, hidden, probing, trace)
         if self.job.settings.rounds is not None:  # the passes may have ended far from their goal
             measured = measured._replace(cost=min(measured.cost + (self.missed or 0), 1))
-        return old.turned(strips, found.mix, measured.scale * found.values), measured
+        return old.turned(strips, found.mix, self.variances.values), measured
 
     def is_dearer(self, cost: float) -> bool:
         """Whether a night has lost so much against its parent that it should spend more."""

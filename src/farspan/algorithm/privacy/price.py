@@ -1,4 +1,4 @@
-"""The check of a result on the bounded rows: its variances, and what exact PCA would gain over it.
+"""The check of a result on the bounded rows: what exact PCA would gain over it.
 
 Random probes show the length of each residual without a pass.
 """
@@ -14,11 +14,11 @@ from farspan.algorithm.privacy.histograms import histograms
 from farspan.algorithm.privacy.lookout import PROBES, Probes
 from farspan.algorithm.privacy.passes import Frame
 from farspan.algorithm.privacy.strips import Strips
+from farspan.algorithm.privacy.variances import TOTALS
 from farspan.arrays import Array, reciprocal
 from farspan.dataflow.blocks import Block, mapped, mixed
 
-_CAPS, _TOTALS = 0.1, 0.1  # of the usual exposure
-_MOST_MU_SQUARED = 2  # of the totals, which show a row's length
+_CAPS = 0.1  # of the usual exposure
 _BIAS = 1.0  # as `passes.BIAS`
 _DOUBT = 1.8  # deviations that are added to the cost, as understating is the worse fault
 # Of the weakest spare: the variance along a residual, at each end of what chance gives a direction.
@@ -30,7 +30,6 @@ _DEAR, _FEW_ROWS = (0.01, 0.025), 2  # costs, and rows at the bound for each of 
 _ROUGH = 0.1  # rough components touch the true ones too little to show how strong those are
 _DRIFT = 0.3  # of its cost: the deviation of what a night adds
 _MOST_NOISE = 0.25  # on the probes, over a residual's square, for that to be reported
-_EXCESS, _LEAST_SCALE = 1.05, 0.3  # of the values over the trace, and of what mends that
 _FORECASTS = 0.75, 40  # times what the noise alone costs at best, and at worst
 
 
@@ -46,40 +45,9 @@ class Probing(NamedTuple):
 class Price(NamedTuple):
     """In the products' units."""
 
-    trace: float
     cost: float  # the share of exact PCA's variance that is missed
     residuals: Array  # relative to the values; none if noise hides them
-    variance_error: float | None
     agreement: float  # about the squared cosine between the components and the exact ones
-    scale: float  # a factor on the values that were found
-
-
-async def totals(strips: Strips, frame: Frame, found: Ritz, exposure: float) -> tuple[float, float]:
-    """The rows' sum of squares about their mean, and the most that the cap took from `found`."""
-    n, longest = strips.n, strips.shape.longest
-
-    def parts(_: int, z: Array, sizes: Array) -> Array:
-        squares = np.square(bounded.row_lengths(z)).clip(found.cap * found.cap)
-        lost = np.square(z) @ (frame.values / n) * (1 - found.cap * found.cap / squares)
-        return np.column_stack([np.square(sizes[:, 0]), lost])
-
-    block, name = mapped(2, parts, frame.white(n), strips.lines.sizes), strips.name("totals")
-    bounds = 1, math.sqrt(2) * longest * longest
-    sums = bounded.outer(strips.site, name, strips.shards, strips.ones(), block, bounds)
-    exposure = min(exposure, _MOST_MU_SQUARED / strips.outlet.breadth)
-    ((squares, lost),), deviation, _ = await strips.outlet.small("variance", sums, exposure)
-    mean = np.delete(strips.items.mean, strips.items.full) * strips.scale
-    trace = squares - n * (mean @ mean + found.centre @ found.centre)
-    return float(trace), float(max(lost + 2 * deviation, 0))
-
-
-async def most_squares(strips: Strips, scores: Block, exposure: float) -> Array:
-    """The most that the rows may have along some orthonormal directions."""
-    squares, bounds = mapped(scores.width, lambda _, z: z * z, scores), (1, strips.shape.longest**2)
-    name = strips.name("squares")
-    sums = bounded.outer(strips.site, name, strips.shards, strips.ones(), squares, bounds)
-    (found,), deviation, _ = await strips.outlet.small("variance", sums, exposure)
-    return np.asarray(found + 2 * deviation)
 
 
 async def _residuals(
@@ -111,7 +79,7 @@ async def _residuals(
         return np.asarray(np.maximum(doubts(caps) / most, probing.doubt / 2))
 
     most, sized = (
-        probing.most * (1 - _CAPS - _TOTALS),
+        probing.most * (1 - _CAPS - TOTALS),
         mapped(2, size, white, outside, strips.lines.sizes),
     )
     parts, lengths = await histograms(outlet, name, strips.shards, sized, _CAPS * probing.usual)
@@ -119,7 +87,7 @@ async def _residuals(
     if parts.counts.any():
         tail = parts.extended(shape.longest * frame.largest(strips))
         cap, kept = passes.cheapest(tail, parts.power(lengths), cost, _BIAS)
-    least = probing.usual * (1 - _CAPS - _TOTALS)
+    least = probing.usual * (1 - _CAPS - TOTALS)
     exposure = float(np.clip(doubts(np.array(cap / kept)) / probing.doubt, least, most))
 
     def unit(_: int, probed: Array) -> Array:
@@ -153,15 +121,17 @@ def _expected(measured: float, doubt: float, before: float) -> float:
 
 
 async def price(
-    strips: Strips, probes: Probes, frame: Frame, found: Ritz, hidden: Array, probing: Probing
+    strips: Strips,
+    probes: Probes,
+    frame: Frame,
+    found: Ritz,
+    hidden: Array,
+    probing: Probing,
+    trace: float,
 ) -> Price:
     """Of the first k directions of `found`. `hidden` are the values of any trends outside it."""
     n, k, (values, spares) = strips.n, strips.k, np.split(found.values, [strips.k])
-    trace, lost = await totals(strips, frame, found, _TOTALS * probing.most)
     own = frame._replace(mix=frame.mix @ found.mix[:, :k], values=values.clip(strips.least_value))
-    # The trace has a looser cap and less noise, so values that far exceed it are the ones at fault.
-    scale = max(trace / values.sum(), _LEAST_SCALE) if values.sum() > _EXCESS * trace > 0 else 1.0
-    trace = max(trace, scale * values.sum())
     # A residual's worth depends on the variance along it, which lies between chance and the spares.
     weakest = spares[-1] if len(spares) else values[-1]
     chance = (trace - values.sum()) * (1 / strips.effective_count + 1 / n)
@@ -189,10 +159,8 @@ async def price(
     captured = max(values.sum() - math.sqrt(found.errors[:k] @ found.errors[:k]), 0)
     cost = min(missed / (captured + missed or 1), 1) if captured else 1.0
     clear = (noise <= _MOST_NOISE * squares).all() and kept > 0.99 and sure.all()
-    error = float(((found.errors[:k] + lost) / sure).max()) if sure.all() else None
-    error = None if error is None else float(1 - scale + scale * error)
     residuals = (np.sqrt(squares) * reciprocal(values))[: k * clear]
-    return Price(trace, float(cost), residuals, error, agreement, float(scale))
+    return Price(float(cost), residuals, agreement)
 
 
 async def forecast(strips: Strips, probes: Probes, exposure: float) -> tuple[float, float]:

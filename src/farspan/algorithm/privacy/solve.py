@@ -6,7 +6,7 @@ import numpy as np
 
 from farspan.accountant import DELTA, epsilon_of
 from farspan.algorithm.parent import read_parent
-from farspan.algorithm.privacy import estimate, price, state
+from farspan.algorithm.privacy import estimate, state, variances
 from farspan.algorithm.privacy.course import ENOUGH, Course
 from farspan.algorithm.privacy.estimate import Estimate
 from farspan.algorithm.privacy.passes import Frame
@@ -67,14 +67,14 @@ async def _components(course: Course, found: Estimate, measured: Price) -> Compo
     quality = Quality(
         missed_estimate=course.missed,
         residuals=measured.residuals.tolist(),
-        history=(history / history[-1] * values[:k].sum() / (measured.trace or 1)).tolist(),
+        history=(history / history[-1] * values[:k].sum() / (course.variances.trace or 1)).tolist(),
         privacy_cost=measured.cost,
         exposure=outlet.exposure,
         resolved_items=float(count / job.columns),
         resolved_entries=float(
             np.clip(mass * n * survey.row_bound / (items.mass.sum() or 1), 0, 1)
         ),
-        variance_error=measured.variance_error,
+        variance_error=course.variances.error,
         mean_noise=math.hypot(items.noise, survey.cut_off) / n * job.settings.centre,
     )
     epsilon = epsilon_of(outlet.mu_squared)
@@ -89,7 +89,7 @@ async def _components(course: Course, found: Estimate, measured: Price) -> Compo
         mixed(frame.strips, frame.mix[:, :k]),
         values[:k],
         quality,
-        trace=measured.trace,
+        trace=course.variances.trace,
         spares=mapped(strips.m + 3, kept, found.table),
         reliability=mapped(1, ratings, found.ratings),
         places=strips.places,
@@ -117,7 +117,7 @@ async def _along_parent(course: Course, frame: Frame) -> Array:
         return np.asarray(most)
     outlet.follow(along)  # a cold job's noise does not follow its parent otherwise
     _, scores = strips.multiplied(Block(width, old), False)
-    return np.asarray(np.minimum(most, await price.most_squares(strips, scores, exposure)))
+    return np.asarray(np.minimum(most, await variances.most_squares(strips, scores, exposure)))
 
 
 def _check(strips: Strips, least: float, most: float) -> None:
