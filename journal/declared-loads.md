@@ -104,3 +104,15 @@ read a bad export earlier then corrected it. A rerun now counts as its id's late
 - Nothing tells a second addition of the same lines under a new id from a mistake. That is the caller's word.
 - If both copies of a merged file are lost, and a corrected load went into it, no rerun repairs it, since nobody has the first lines.
   A backup or a full load does.
+
+## The code that guessed
+
+Declared loads, erasures and deletions removed 2,150 lines of inference from `rows/`, `inputs/`, `client/` and `jobs/`, against 23cf76c.
+
+| what went | lines |
+| --- | --- |
+| 17 whole files: 624 lines in `rows/`, 505 in `jobs/`, 303 in `client/` and 251 in `inputs/` | 1,683 |
+| Dating lines by a Delta log, in `inputs/delta.py` and `entries.py` (net) | 198 |
+| Recognising a load from samples, and leaving out old lines, in `inputs/staging.py`, `fingerprint.py` and `client/loading.py` (net) | 269 |
+
+Another 1,444 lines left the live code for `rows/legacy/`. The four packages still grew by 1,788 lines, since they gained staged loads, readmission, zones, scores and the upgrade.

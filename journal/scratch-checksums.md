@@ -47,11 +47,19 @@ two sites, on a busy machine. Old and new ran alternately, three times each with
 
 The first line is large because so small a budget cuts a pass into 13 ranges. The last is the only extra read of the disk, and is on the critical path.
 
-## What failed, and the limit
+## A node that dies before its check
 
 The first trial flipped 100 bytes of each file. In 1 of 18 jobs, the worker made a wrong message, and then crashed on a damaged tile before any check.
 Its files have no names and went with it, so the others carried on. The comparison of the sites' hashes happened to stop that job, but it need not.
 
-That case stays open: damage that appears after a phase's check, at a node that dies before the next one. Closing it takes one of two things. Every message could wait for a check of all files, which doubles a
-job's reads of the disk. Or every loss of a node that has spilled could count as damage, so that each crash or restart would replay the job from its start in place of its checkpoint.
-Both would be paid by every job whose rows do not fit in memory.
+So damage could pass if it appeared after a phase's check, at a node that died before the next one. We first listed that as an open bug, since each fix costs something.
+
+| option | cost |
+| --- | --- |
+| Every message waits for a check of all files. | Every job that spills reads its disks at least twice as much. |
+| Read each value into memory, and check it there before its use. | Nothing in principle, and a damaged file would be a plain miss of the cache. But the tiles by column are read a strip at a time from all shards at once, so it needs another layout. |
+| **Files that are lost with their node count as damaged.** | A job that spills and loses a node makes its site's messages again, in place of resuming from its checkpoint. Nothing crosses the links twice. |
+
+We chose the last, since only a job with a fault pays for it. A node says in the site log that it has files, before it reads the first, and withdraws that once all have passed their last check.
+The leader counts a finding if a listed node is down when an attempt begins, or does not answer the last check. A restarted node counts one if the log lists its earlier process.
+A job that fits in memory logs nothing, and resumes as before.

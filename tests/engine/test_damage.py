@@ -104,7 +104,7 @@ def cramped(request, tmp_path_factory):
         yield federation, folder, run, site, reference, messages
 
 
-def job_with_damage(cramped, node, point, at_hit=1):
+def job_with_damage(cramped, node, point, at_hit=1, then=lambda: None):
     """The leader stands still at a fail point, while all of a node's files are damaged."""
     federation, folder, run, site, _, _ = cramped
     leader = federation.leader(site)
@@ -114,6 +114,7 @@ def job_with_damage(cramped, node, point, at_hit=1):
     until(lambda: is_stopped(federation.state(site, leader).pid), 120)
     try:
         assert damage_scratch(pid, folder)
+        then()
     finally:
         federation.resume(site, leader)
     return job
@@ -146,6 +147,22 @@ def test_no_version_is_made_from_damaged_scratch(cramped, share):
         assert f"a disk of site {site} has damaged a scratch file" in str(error)
         model = run.fit(SETTINGS)
     assert same_bits(model, reference)
+
+
+@pytest.mark.parametrize("comes_back", [False, True])
+def test_messages_are_made_again_if_a_node_dies_with_unchecked_files(cramped, comes_back):
+    federation, _, run, site, reference, messages = cramped
+    worker = a_worker(federation, site)
+
+    def die():
+        federation.kill(site, worker)
+        if comes_back:
+            federation.start(site, worker)
+
+    job = job_with_damage(cramped, worker, "engine.before_verify", then=die)
+    assert same_bits(run.wait(job), reference)
+    made = [federation.arm(site, node).hits for node in federation.nodes(site) if node != worker]
+    assert sum(hits.get("engine.after_message", 0) for hits in made) >= 3 * messages
 
 
 def test_a_site_of_one_process_does_not_use_a_damaged_file(tmp_path, damage):

@@ -92,6 +92,7 @@ class Attempts:
         config = self._host.config
         policy = await self._pinned("policy", msgspec.json.encode(config.policy))
         first_leader = (await self._pinned("leader", config.node.encode())).decode()
+        await self._damage.give_up(self._damage.holders().difference(self._host.log.live()))
         first_era = int(await self._pinned("era", b"%d" % self._damage.era()))
         site, program = await self._assemble(policy, first_leader, timeline)
         if (era := site.assignment.era) != first_era:
@@ -118,10 +119,12 @@ class Attempts:
             try:
                 await host.call_while_up(node, VERIFY, era, _VERIFY_TIMEOUT_S)
             except Unavailable:
-                if node in site.nodes:  # else it has logged what it found, or is lost
+                if node in site.nodes:
                     raise
+                await self._damage.give_up({node})
 
-        await together(map(ask, {*site.nodes, *self._slow}))
+        await host.log.sync()
+        await together(map(ask, {*site.nodes, *self._damage.holders()}))
         await host.log.sync()
         await self._damage.check(era)
 

@@ -75,6 +75,11 @@ class Scratch:
         """Whether a file has failed a check. Then any value may have been made from it."""
         return self._spill.damaged
 
+    @property
+    def is_cleared(self) -> bool:
+        """Whether every file has been closed, and none was damaged."""
+        return self._spill.is_empty and not self.damaged
+
     def checks(self, unread: Iterable[Key] = ()) -> list[Callable[[], None]]:
         """The work after which `damaged` covers every read so far. It leaves out some values."""
         return self._spill.checks([array for key in unread for array in self.peek(key) or ()])

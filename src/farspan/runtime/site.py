@@ -217,7 +217,10 @@ class NodeSite(Site):
         return np.frombuffer(payload, np.uint8)
 
     async def _on_disk(self, fn: Callable[[*Args], T], *args: *Args) -> T:
-        return await self.trace.wait("disk: scratch", self._host.io(fn, *args))
+        result = await self.trace.wait("disk: scratch", self._host.io(fn, *args))
+        if not self._scratch.is_cleared:
+            await self._damage.declare_files()
+        return result
 
     @property
     def _exchange(self) -> Exchange:

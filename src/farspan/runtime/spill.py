@@ -61,6 +61,11 @@ class Spill:
         """Whether any file has failed a check since `start_over`."""
         return self._damaged_era == self._era
 
+    @property
+    def is_empty(self) -> bool:
+        """Whether no file awaits its last check."""
+        return not self._open
+
     def start_over(self) -> None:
         """Check only the files that are written from now on. Nothing may rest on the others."""
         self._era += 1
