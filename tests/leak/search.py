@@ -10,6 +10,8 @@ from functools import cached_property
 
 import numpy as np
 import scipy.sparse as sp
+from scipy.linalg import cholesky
+from scipy.linalg.lapack import dtrtri
 from scipy.special import expit
 
 LONGEST_GUESS = 1200
@@ -112,14 +114,19 @@ def by_growing(evidence, starts):
         yield from sets
 
 
+def inverse_root(matrix):
+    """The triangle r for which r' r is the inverse of a positive definite matrix."""
+    return dtrtri(cholesky(matrix.T, lower=True, overwrite_a=True), lower=True, overwrite_c=True)[0]
+
+
 def chances(gram, match, log_odds, spread):
     """How likely each atom is to be in a sum, with an amount near 1: expectation propagation."""
     precision, pull = np.full(len(match), 6.0), np.full(len(match), 0.6)
     for _ in range(10):
-        posterior = np.linalg.inv(gram + np.diag(precision))
-        variance = posterior.diagonal()
+        root = inverse_root(gram + np.diag(precision))
+        variance = np.einsum("ij,ij->j", root, root)
         rest = np.maximum(1 / variance - precision, 1e-6)  # each amount without its own prior
-        centre = (posterior @ (match + pull) / variance - pull) / rest
+        centre = (root.T @ (root @ (match + pull)) / variance - pull) / rest
         gain = centre**2 * rest - (centre - 1) ** 2 / (1 / rest + spread) - np.log1p(spread * rest)
         chance = expit(log_odds + gain / 2)
         doubt = 1 / (rest + 1 / spread)
@@ -145,7 +152,7 @@ def by_solving(evidence, starts):
             near = largest(unit @ unit[item] * counts**0.45, CANDIDATES)
             log_odds = np.log(15 * np.sqrt(counts[item]) / (10 + np.arange(len(near))))
             amounts = 0.3 * np.minimum(counts[near], counts[item]) - 0.1
-            own, line = atoms[near], evidence.lines[item] @ axes
+            own, line = atoms[near].astype(float), evidence.lines[item] @ axes
             likely = chances(own @ own.T, own @ line, log_odds, amounts) > 0.7
             unions[item] = np.union1d(near[likely], [item])
         return unions[item]
