@@ -65,6 +65,6 @@ These were settled by argument and by `tests/exposure`, not by measurement.
 ## What it does not cover
 
 - Passes are in step, so another site has paid for a pass about when the lost site sent it. A job that ends at that
-  moment can leave one pass unwitnessed.
+  moment could leave one pass unwitnessed, until [a later change](one-ledger.md#a-site-that-is-ahead-of-its-witnesses).
 - A wiped site also forgets its renewals, so it pays for the dataset's whole past.
 - Rows that were shown before this budget existed start at zero.

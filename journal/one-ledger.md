@@ -25,5 +25,20 @@ Twins of twins now share too, where 0.4.0 counted only the dearest group. That c
 
 **Status said "3.98 of 10 spent, and 399 nights left", and later "8.08 of 10 spent, and 428 nights left".** Both were true, as the pace had slowed. It now says how much more noise those nights have.
 
-**Left.** A site notes another's message only when it pays for its own. So a restored site gets one message back for each job that ended while all others lagged.
-Telling the others before each message would add a round trip to each pass.
+## A site that is ahead of its witnesses
+
+A site noted another's message only when it paid for its own. So a restored site got one message back for each job that ended while all others lagged.
+These options were settled by argument, and the last by `tests/exposure/test_unfinished.py`.
+
+| option | verdict |
+| --- | --- |
+| Tell another site before each message | Exact, but it adds a round trip to every release. |
+| Witness the whole allowance of every job without a version | A later restore would charge 4.5 for a forecast that cost under 0.5, and many nights for one cancelled night. |
+| Send the amount with the message | The border notes what arrives only afterwards, so a crash there would lose it. |
+| **Each site reports what it paid, and the job's account carries the most** | Exact, with no new call, since the home already waits for every site's last report. |
+
+A site that is lost during the job has nothing to report. Charging it the allowance in every case was our first design. But a wiped site is often away for days,
+and would have paid for each job that had only waited for it. Releases are in step: no site sends its second until all have paid for the first.
+So if no other site has paid, only the first can have left, and that is a histogram of under a tenth of the usual allowance.
+
+An allowance has no mu squared unless a site sets `epsilon`. The forgotten message then has no useful bound for a whole row, and the total says that it is incomplete.

@@ -18,9 +18,10 @@ from farspan.algorithm import privacy, snapshot
 from farspan.algorithm.privacy.release import Outlet
 from farspan.codec.exact import pack
 from farspan.dataflow.messages import pooled
+from farspan.exposure.unfinished import FIRST_SHARE
 from farspan.kernels.runs import suits
 from farspan.sim.inprocess import fit
-from farspan.specs import Allowance, Weighting
+from farspan.specs import COLD_ALLOWANCE, Allowance, Weighting
 from tests.privacy.test_price import ANY_COST, generated, with_bots
 
 ITEMS, K = 300, 4
@@ -165,6 +166,15 @@ def test_these_jobs_make_every_kind_of_release():
     assert kinds == {"fill", "moments", "caps", "gram", "variance", "masked", "residual"}
     crossed = {address.kind for run in runs for address in run.crossed}
     assert crossed == kinds | {"start", "idf", "mean", "step"}
+
+
+@pytest.mark.parametrize("job", JOBS)
+def test_the_first_release_is_as_cheap_as_a_restored_site_takes_it_to_be(job):
+    options, run = first_run(job)
+    usual = options.get("allowance", COLD_ALLOWANCE).usual
+    exposure = next(filter(None, run.result.paid[0].values()))
+    _, sums, _ = run.sums["site00"][0]
+    assert exposure <= FIRST_SHARE * usual and not sums.line_bound
 
 
 def test_a_figure_that_bypasses_the_release_is_noticed(monkeypatch):

@@ -1,5 +1,7 @@
 """What the exposure budget shows to clients and to other sites."""
 
+from datetime import date
+
 from msgspec import Struct
 
 from farspan.specs import Guarantee, Name
@@ -26,6 +28,15 @@ class Bounded(Struct, frozen=True):
             f"the row bound of {self.row_bound:.3g} scaled down {self.long_rows:,} of this site's "
             f"{self.rows:,} rows, and removed {self.removed_share:.2%} of their sum of squares"
         )
+
+
+class Spending(Struct, frozen=True):
+    """What one job has taken from a site's ledger."""
+
+    exposure: float
+    mu_squared: float
+    last_day: date  # that any of its rows can be of
+    complete: bool = True  # False: `mu_squared` may lack a release that a restore forgot
 
 
 class Standing(Struct, frozen=True, kw_only=True):

@@ -6,7 +6,7 @@ from datetime import date, timedelta
 from msgspec import Struct, field, msgpack
 from msgspec.structs import replace
 
-from farspan.exposure.api import Bounded, Renewal
+from farspan.exposure.api import Bounded, Renewal, Spending
 from farspan.exposure.earlier import Sample
 from farspan.specs import Allowance, ModelSpec, SolverSettings
 
@@ -69,6 +69,12 @@ class Witnessed(Struct, frozen=True):
     mu_squared_jobs: ByJob = {}
     complete: bool = False  # whether `mu_squared` is of all jobs
 
+    @classmethod
+    def of_job(cls, job: str, spent: Spending) -> "Witnessed":
+        exposure = {_key(job): (spent.last_day, spent.exposure)}
+        mu_squared = {_key(job): (spent.last_day, spent.mu_squared)}
+        return cls({}, 0, 0.0, exposure, {}, mu_squared, spent.complete)
+
 
 class Account(Struct):
     """Exposure, or mu squared. The first three sums only grow."""
@@ -86,7 +92,7 @@ class Account(Struct):
     def witness(self, job: str | None, last_day: date, amount: float) -> None:
         _add(self.witnessed, last_day, amount)
         if job is not None:
-            key = hashlib.sha256(job.encode()).digest()[:DIGEST_BYTES]
+            key = _key(job)
             day, before = self.jobs.get(key, (last_day, 0.0))
             self.jobs[key] = max(day, last_day), before + amount
             for oldest in list(self.jobs)[:-KEPT_JOBS]:
@@ -161,6 +167,12 @@ class Books(Account):
                 others.add(bill.purpose.model)
         return 0
 
+    def spending(self, job: str, day: date) -> Spending:
+        """As this site has witnessed it. If that is nothing, it is of the given day."""
+        day, exposure = self.jobs.get(_key(job), (day, 0.0))
+        _, mu_squared = self.whole.jobs.get(_key(job), (day, 0.0))
+        return Spending(exposure, mu_squared, day)
+
     def testify(self) -> Witnessed:
         (sums, jobs), whole = self.seen(), self.whole.seen()
         return Witnessed(sums, self.window_days, self.nights, jobs, *whole, self.complete)
@@ -180,6 +192,10 @@ class Books(Account):
         self.whole.recover(seen.mu_squared, seen.mu_squared_jobs, ahead_days)
         self.window_days = max(self.window_days, seen.window_days)
         self.complete &= seen.complete
+
+
+def _key(job: str) -> bytes:
+    return hashlib.sha256(job.encode()).digest()[:DIGEST_BYTES]
 
 
 def _digest(facts: object) -> bytes:

@@ -10,7 +10,7 @@ from aiohttp import web
 
 from farspan.errors import Refused
 from farspan.exposure import pacing
-from farspan.exposure.api import Bounded, Standing
+from farspan.exposure.api import Bounded, Spending, Standing
 from farspan.exposure.books import NO_DAY, Bill, Books, Purpose, Witnessed
 from farspan.exposure.commands import Assign, Command, Note, Pay, Recover, Renew, apply
 from farspan.exposure.earlier import Forget
@@ -151,6 +151,10 @@ class Budget:
     def bounded(self, model: ModelSpec) -> Bounded | None:
         """As `note` was last told."""
         return self._table.state.get(model.dataset, Books()).bounded.get(model.name)
+
+    def spending(self, dataset: str, job: str, day: date) -> Spending:
+        """As in `Books.spending`."""
+        return self._table.state.get(dataset, Books()).spending(job, day)
 
     async def testify(self) -> dict[str, Witnessed]:
         """For a site that has lost its own books, by dataset."""

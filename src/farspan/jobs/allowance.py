@@ -1,10 +1,14 @@
-"""What a job may spend of this site's exposure budget."""
+"""What a job may spend of this site's exposure budget, and what it has spent."""
 
 from itertools import takewhile
 
+from farspan.exposure.books import NO_DAY, Witnessed
 from farspan.exposure.service import Offer
+from farspan.exposure.unfinished import Receipt
 from farspan.jobs.api import JobRequest
 from farspan.jobs.site import SiteServices
+from farspan.jobs.state import Job
+from farspan.rows.expiry import day_of
 from farspan.specs import Cut, ModelSpec
 
 
@@ -32,3 +36,24 @@ def offer(
     )
     start = parent if site.starts_from(request, parent) else None
     return budget.offer(model, request.settings, start, cut, ahead, request.allowance, restart)
+
+
+async def receipt(site: SiteServices, job: Job) -> Receipt:
+    """For a job that has ended without a version, and can send no more."""
+    await site.await_check()
+    definition = job.definition
+    day = day_of(job.as_of_us or job.submitted_us) if definition.windowed else NO_DAY
+    paid = site.engine.budget.spending(definition.dataset, definition.job, day)
+    return Receipt(paid, job.plan.allowance if job.plan else None, _is_forgotten(site, job))
+
+
+async def note_spent(site: SiteServices, job: Job) -> None:
+    """Witness what a job's account says it spent. A site that has forgotten the job pays that."""
+    if job.account and job.account.spent:
+        seen = Witnessed.of_job(job.definition.job, job.account.spent)
+        await site.engine.budget.recover({job.definition.dataset: seen}, _is_forgotten(site, job))
+
+
+def _is_forgotten(site: SiteServices, job: Job) -> bool:
+    losses = site.state.history.losses
+    return any(loss.found_us >= job.submitted_us and not loss.dataset for loss in losses)

@@ -6,7 +6,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from farspan.exposure.api import Standing
+from farspan.exposure.api import Spending, Standing
 from farspan.runtime.order import Progress
 from farspan.specs import MAX_SITES, Allowance, Forecast, ModelSpec, Name, SolverSettings, Spec
 from farspan.versions.api import Loss
@@ -88,11 +88,12 @@ class Plan(Struct, frozen=True, kw_only=True):
     all_decide: bool = False  # every site solves the rounds' small matrices for itself
 
 
-class Account(Struct, frozen=True):
+class Account(Struct, frozen=True, omit_defaults=True):
     """What a job took, known once every site has acted on its ending."""
 
     seconds: float  # from submission until the home knew the version readable everywhere
     link_bytes: dict[str, dict[str, int]]  # by sender, then receiver
+    spent: Spending | None = None  # of a private job without a version: the most at any site
 
     @property
     def wan_bytes(self) -> int:

@@ -9,6 +9,7 @@ from farspan.border.api import ends_of_hop, second_hop
 from farspan.errors import Refused
 from farspan.exposure.ledger import weakest
 from farspan.exposure.pacing import least
+from farspan.exposure.unfinished import most_spent
 from farspan.jobs import byte_cap
 from farspan.jobs.api import GOES_ON, Account, Finding
 from farspan.jobs.commands import Command, Decide, FixPlan, Grant, Reclaim, RecordAccount, Reinstate
@@ -35,6 +36,7 @@ def merged(old: Report | None, new: Report) -> Report:
     return replace(
         ahead,
         outcome=ahead.outcome or behind.outcome,
+        receipt=old.receipt or new.receipt,  # the site may have lost its past since the first
         needs_bytes=max(old.needs_bytes, new.needs_bytes),
         sent_bytes=sent,
         recalls=max(old.recalls, new.recalls),
@@ -191,4 +193,5 @@ def _account(job: Job, reports: dict[str, Report], age_us: int) -> Account:
             sender, receiver = ends_of_hop(site, hop)
             sent = links.setdefault(sender, {})
             sent[receiver] = sent.get(receiver, 0) + size_bytes
-    return Account(age_us / 1e6, links)
+    receipts = filter(None, (report.receipt for report in reports.values()))
+    return Account(age_us / 1e6, links, None if job.committed else most_spent(receipts))

@@ -16,6 +16,7 @@ from farspan.border.exchange import Exchange
 from farspan.concurrency import Backoff, race
 from farspan.errors import FarspanError, NotFound, NotReady, Refused, Unavailable
 from farspan.exposure.service import Offer
+from farspan.exposure.unfinished import Receipt
 from farspan.failpoints import failpoint
 from farspan.jobs import agreement, allowance, byte_cap, repair
 from farspan.jobs.api import GOES_ON, Finding, Plan
@@ -55,6 +56,7 @@ class Participant:
         self._losses: tuple[Loss, ...] = ()
         self._capacity: Capacity | None = None
         self._offer = Offer(None, None)
+        self._receipt: Receipt | None = None
         self._digest: str | None = None
         self._wanted_outcome: Outcome | None = None
         self._internal_errors = 0
@@ -92,6 +94,7 @@ class Participant:
             capacity=self._capacity,
             allowance=self._offer.allowance,
             repeated=self._offer.repeated,
+            receipt=self._receipt,
             digest=self._digest,
             outcome=self._job.outcome or self._wanted_outcome,
             holdup=self.holdup.lasting(),
@@ -147,6 +150,7 @@ class Participant:
             await self._end()
             await site.until(lambda: self._job.account)
         if account := self._job.account:
+            await allowance.note_spent(site, self._job)
             await self._amend(
                 seconds=account.seconds, wan_bytes=account.wan_bytes, link_bytes=account.link_bytes
             )
@@ -459,6 +463,7 @@ class Participant:
         else:
             await site.versions.discard(self._name)
             self._wanted_outcome = outcome
+            self._receipt = await allowance.receipt(site, self._job)
         self._reach(Stage.ENDED, "done")
         await site.rows.release(self._name)
 

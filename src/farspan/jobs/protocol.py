@@ -11,6 +11,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct, field
 
 from farspan.exposure.api import Standing
+from farspan.exposure.unfinished import Receipt
 from farspan.jobs.api import Account, Ending, Finding, JobRequest, Model, Plan
 from farspan.rows.api import Dataset, Meant
 from farspan.sitelog.api import Hardware
@@ -140,6 +141,7 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
     capacity: Capacity | None = None
     allowance: Allowance | None = None  # that its exposure budget offers the job
     repeated: Allowance | None = None  # that the same job had before, if its rows here are the same
+    receipt: Receipt | None = None  # once the job has ended without a version
     digest: str | None = None  # of the version that it holds
     outcome: Outcome | None = None  # the one in its log, or the one that it asks for
     holdup: Finding | None = None  # what has kept it from going on for a while

@@ -23,6 +23,7 @@ from farspan.dataflow.blocks import Block, Deferred
 from farspan.dataflow.messages import Message, Split, consult, exchange, pooled
 from farspan.dataflow.site import Site
 from farspan.errors import Refused
+from farspan.exposure.unfinished import FIRST_BREADTH
 from farspan.kernels.gaussian import normal
 from farspan.keystream import KEY_BYTES, Key, Label
 from farspan.sums.masked import Masks, public_key, unmasked
@@ -30,7 +31,6 @@ from farspan.sums.masked import Masks, public_key, unmasked
 _STEP = 0.5  # of a site's noise. On a coarser grid, the total would show how each site rounded.
 _SLACK = 1 + 2.0**-16  # on every bound, for float64's rounding of lengths and of integer sums
 _TAILS = 8  # deviations of the total's noise that its bits must hold
-_FIRST_BREADTH = 32
 _COUNT_SHARE = 0.01  # of the usual mu squared, for the number of rows
 _ENTRIES_BITS = 7  # so that their number is right to 1%
 _ANSWERS = {
@@ -94,7 +94,7 @@ class Outlet:
         if allowed.usual_mu_squared is not None and allowed.most_mu_squared is not None:
             self.most_breadth = allowed.usual_mu_squared / allowed.usual
             self.most = min(allowed.most, allowed.most_mu_squared / self.most_breadth)
-        self.breadth = min(_FIRST_BREADTH, self.most_breadth)
+        self.breadth = min(FIRST_BREADTH, self.most_breadth)
         self.planned = self.exposure = self.mu_squared = 0.0  # the last two are what was paid
 
     @classmethod

@@ -1,0 +1,46 @@
+"""What a job that ended without a version has spent. No I/O and no clock.
+
+A site witnesses a release when it pays for its own part, so a job that ends early can leave one
+site ahead of its witnesses. Each site therefore reports what it paid, and all note the most.
+"""
+
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from farspan.exposure.api import Spending
+from farspan.specs import Allowance
+
+# A job's first release takes at most this share of its usual exposure, and a whole row's mu squared
+# is at most this many times that. A site can send the second only once all have paid for the first.
+FIRST_SHARE = 0.1
+FIRST_BREADTH = 32
+
+
+class Receipt(Struct, frozen=True, array_like=True):
+    """One site's word on such a job."""
+
+    paid: Spending
+    allowance: Allowance | None  # as in the plan, if the site has that
+    forgotten: bool  # the site has lost its past since the submission, and may have paid more
+
+
+def most_spent(receipts: Iterable[Receipt]) -> Spending | None:
+    """The most that any of the sites can have paid, unless that is nothing."""
+    if not (each := list(receipts)):
+        return None
+    exposure = max(receipt.paid.exposure for receipt in each)
+    mu_squared = max(receipt.paid.mu_squared for receipt in each)
+    allowance = next(filter(None, (receipt.allowance for receipt in each)), None)
+    complete = True
+    if allowance and any(receipt.forgotten for receipt in each):
+        if exposure:
+            exposure = max(exposure, allowance.most)
+            mu_squared = max(mu_squared, allowance.most_mu_squared or 0)
+            complete = allowance.most_mu_squared is not None
+        else:
+            exposure = FIRST_SHARE * allowance.usual
+            whole = allowance.usual_mu_squared or FIRST_BREADTH * allowance.usual
+            mu_squared += FIRST_SHARE * whole
+    last_day = max(receipt.paid.last_day for receipt in each)
+    return Spending(exposure, mu_squared, last_day, complete) if exposure or mu_squared else None
