@@ -1,4 +1,8 @@
-"""The time by most wall clocks, for whatever one wrong clock must not decide."""
+"""The time by most wall clocks, for whatever one wrong clock must not decide.
+
+At a large site, the nodes share one node's routine poll. That can only confirm a node's own clock:
+a node that differs from it, or that dates a change, asks every clock itself.
+"""
 
 import asyncio
 import contextlib
@@ -8,7 +12,8 @@ from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import NamedTuple
 
-from farspan.errors import Unavailable
+from farspan.errors import FarspanError, Unavailable
+from farspan.sitelog.leadership import LARGE_SITE
 from farspan.steady import Instant, Span
 from farspan.transport.api import Method
 from farspan.transport.rpc import Rpc
@@ -25,6 +30,16 @@ LEAST_VOTERS = 3  # so that a node that nobody answers knows nothing
 TIMEOUT_S = 1.0
 
 READ: Method[None, int] = Method("sitelog.wall_clock", None, int)
+
+
+class Polled(NamedTuple):
+    """What a node's last poll of all clocks makes the time now."""
+
+    site_us: int
+    age_us: int
+
+
+LAST_POLL: Method[None, Polled] = Method("sitelog.last_poll", None, Polled)
 
 
 def median(spans: Sequence[Span], voters: int) -> Span:
@@ -97,11 +112,13 @@ class SiteClock:
 
     def __init__(
         self,
+        node: str,
         rpc: Rpc,
         live: Callable[[], Sequence[str]],
         now_us: Callable[[], int],
         steady: Callable[[], Instant],
     ) -> None:
+        self._node = node
         self._rpc = rpc
         self._live = live
         self._now_us = now_us
@@ -112,6 +129,7 @@ class SiteClock:
         self.ask_other_sites: Callable[[], Awaitable[OtherSites]] = _alone
         """Works on the leader. The service that talks to them sets it."""
         rpc.serve(READ, self._tell)
+        rpc.serve(LAST_POLL, self._tell_last_poll)
 
     async def read(self) -> Span:
         """It is wide if a node is down and the others differ. Raises Unavailable if none answer."""
@@ -119,6 +137,8 @@ class SiteClock:
         since_us = steady_us - self._confirmed[0]
         if since_us < CONFIRMED_US and abs(wall_us - self._confirmed[1] - since_us) < AGREE_US:
             return Span(wall_us, wall_us)
+        if await self._is_confirmed_by_poller():
+            return Span(*[self._now_us()] * 2)
         found, wall_us = await self._poll(AGREE_US), self._now_us()
         if found.most_us - AGREE_US < wall_us < found.least_us + AGREE_US:
             self._confirmed = self._steady().us, wall_us
@@ -159,8 +179,10 @@ class SiteClock:
 
     async def refresh(self) -> None:
         """Bring `now_us` up to date, if other nodes answer."""
-        with contextlib.suppress(Unavailable):
-            await self.exact(CONFIRMED_US)
+        lasts_us = CONFIRMED_US // 2 if self._poller() == self._node else CONFIRMED_US
+        if not (self._is_current(lasts_us) or await self._is_confirmed_by_poller()):
+            with contextlib.suppress(Unavailable):
+                await self.exact()
 
     def is_astray(self) -> bool:
         """Whether this node's wall clock, by which it judges certificates, is far off."""
@@ -183,6 +205,35 @@ class SiteClock:
             return False
         elapsed_us, by_wall_us = self._since(self._agreed)
         return elapsed_us < lasts_us and abs(by_wall_us - elapsed_us) < EXACT_US
+
+    def _poller(self) -> str | None:
+        """The node whose poll a large site shares. The first ones tend to be keepers already."""
+        nodes = self._live()
+        return nodes[-1] if len(nodes) > LARGE_SITE else None
+
+    async def _is_confirmed_by_poller(self) -> bool:
+        """Whether its last poll bears this node's clocks out. If so, that counts as a poll here."""
+        if (poller := self._poller()) is None or poller == self._node:
+            return False
+        asked_us = self._steady().us
+        try:
+            site_us, age_us = await self._rpc.call(poller, LAST_POLL, None, TIMEOUT_S)
+        except FarspanError:
+            return False
+        steady_us, wall_us = self._steady().us, self._now_us()
+        site_us = _within(Span(site_us, site_us + steady_us - asked_us), wall_us)
+        age_us = max(DATING_US, age_us + steady_us - asked_us)  # so that it dates no change
+        off_us = max(abs(site_us - wall_us), abs(site_us - self.now_us()))
+        if age_us >= CONFIRMED_US or off_us + steady_us - asked_us >= AGREE_US:
+            return False
+        self._agreed = _Agreed(site_us - age_us, wall_us - age_us, steady_us - age_us)
+        self._confirmed = self._agreed.steady_us, self._agreed.wall_us
+        return True
+
+    async def _tell_last_poll(self, _request: None) -> Polled:
+        if self._agreed is None:
+            raise Unavailable(f"node {self._node} has yet to read the site's clocks")
+        return Polled(self.now_us(), self._since(self._agreed)[0])
 
     async def _poll(self, enough_us: int) -> Span:
         poll, nodes = Poll(self._steady), self._live()

@@ -69,7 +69,7 @@ class Host:
         )
         self.supervisor = Supervisor()
         self.log = SiteLog(config, rpc, info, self.now_us, self.supervisor)
-        self.clock = SiteClock(rpc, self.log.live, lambda: self.now_us(), self.steady)
+        self.clock = SiteClock(config.node, rpc, self.log.live, lambda: self.now_us(), self.steady)
         api.clock_is_astray = self.clock.is_astray
         self._compute = ThreadPoolExecutor(config.threads, "compute")
         self._io = ThreadPoolExecutor(IO_THREADS, "io")
