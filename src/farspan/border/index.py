@@ -11,14 +11,14 @@ import shutil
 from collections.abc import Callable, Sequence
 
 from farspan.border.messages import MessageName
-from farspan.border.store import KEEP, NAMES, READ, Message, Store, Where, packed
+from farspan.border.store import BUFFER_SHARE, KEEP, NAMES, READ, Message, Store, Where, packed
 from farspan.errors import Refused, Unavailable
 from farspan.placement import MIN_COPIES
 from farspan.sitelog.host import Host
 
 COPY_BATCH_BYTES = 4 * 2**20
 COPY_BATCH_MESSAGES = 1024
-UNWRITTEN_BYTES = 32 * 2**20  # past this, `put` waits for a disk
+UNWRITTEN_BYTES = 32 * 2**20  # of all jobs; past this, `put` waits for a disk
 TURN_BYTES = 64 * 2**20  # stored before the next node takes the copies
 SPARE_DISK_BYTES = 4 * 2**30  # for the gateway's site log, rows and scratch
 GATHER_S = 0.1
@@ -40,6 +40,8 @@ class MessageIndex:
         self._known: dict[MessageName, tuple[bytes, int]] = {}  # digest and size
         self._unwritten: dict[MessageName, Message] = {}
         self._unwritten_bytes = 0
+        self._limit_bytes = min(UNWRITTEN_BYTES, BUFFER_SHARE * host.config.memory_bytes)
+        self._ended = False
         self._put = asyncio.Event()
         self._written = asyncio.Event()
         self._problem: Unavailable | None = None  # why no disk took the last batch
@@ -55,6 +57,8 @@ class MessageIndex:
         try:
             await self._host.supervisor.run("border.keep_messages", self._keep_for_ever)
         finally:
+            self._ended = True
+            self._release(list(self._unwritten))
             self._loaded.set()
             self._problem = Unavailable(f"job {self._job}'s messages are no longer kept")
             self._written.set()
@@ -71,7 +75,10 @@ class MessageIndex:
         return name in self._unwritten or bool(self._live_holders(name))
 
     async def put(self, name: MessageName, message: Message) -> None:
-        """Raises `Unavailable` only if memory is full and no node's disk takes more."""
+        """Raises `Unavailable` only if memory is full and no node's disk takes more.
+
+        A job waits only for its own messages to be written, so no job can block another.
+        """
         if await self.has(name) and name not in self._known:
             await self.read(name)
         first = self._remember(name, message)
@@ -82,7 +89,7 @@ class MessageIndex:
                 f"{message.digest.hex()[:16]}. Check site {name.site}'s nodes for faulty "
                 "hardware or different releases, then submit the job again"
             )
-        while self._unwritten_bytes > UNWRITTEN_BYTES:
+        while self._ended or (self._unwritten and self._is_full()):
             if self._problem is not None:
                 raise Unavailable(f"cannot store {name}: {self._problem}")
             self._written.clear()
@@ -90,6 +97,7 @@ class MessageIndex:
         if name not in self._unwritten and not self._live_holders(name):
             self._unwritten[name] = message
             self._unwritten_bytes += message.memory_bytes
+            self._store.unwritten_bytes += message.memory_bytes
             self._put.set()
 
     async def read(self, name: MessageName) -> Message | None:
@@ -128,6 +136,14 @@ class MessageIndex:
     def size_of(self, name: MessageName) -> int | None:
         return self._known[name][1] if name in self._known else None
 
+    def _is_full(self) -> bool:
+        return self._store.unwritten_bytes > self._limit_bytes
+
+    def _release(self, names: Sequence[MessageName]) -> None:
+        freed_bytes = sum(self._unwritten.pop(name).memory_bytes for name in names)
+        self._unwritten_bytes -= freed_bytes
+        self._store.unwritten_bytes -= freed_bytes
+
     def _remember(self, name: MessageName, message: Message) -> bytes:
         """Returns the digest that the message had when it was first seen."""
         return self._known.setdefault(name, (message.digest, len(message.payload)))[0]
@@ -136,6 +152,8 @@ class MessageIndex:
         """This node first."""
         holders = self._holders.get(name, set())
         others = [node for node in self._live if node in holders] if holders else []
+        if len(others) > 1:
+            others = self._host.log.slow_last(others)
         return [self._node, *others] if self._node in holders else others
 
     def _places(self) -> list[str]:
@@ -144,7 +162,7 @@ class MessageIndex:
         nodes = [node for node in self._live if node in members]
         nodes.sort(key=lambda node: (members[node].draining, not members[node].keeper))
         turn = (self._turn + self._stored_bytes // TURN_BYTES) % max(len(nodes), 1)
-        nodes = nodes[turn:] + nodes[:turn]
+        nodes = self._host.log.slow_last(nodes[turn:] + nodes[:turn])
         roomy = shutil.disk_usage(self._host.config.data_dir).free > SPARE_DISK_BYTES
         return [self._node, *nodes] if roomy else [*nodes, self._node]
 
@@ -203,7 +221,7 @@ class MessageIndex:
         """The first copy goes to this node's disk or, if that fails, to another's."""
         while True:
             await self._put.wait()
-            if self._unwritten_bytes < COPY_BATCH_BYTES:
+            if self._unwritten_bytes < COPY_BATCH_BYTES and not self._is_full():
                 await asyncio.sleep(GATHER_S)
             batch = list(itertools.islice(self._unwritten.items(), COPY_BATCH_MESSAGES))
             try:
@@ -213,8 +231,7 @@ class MessageIndex:
                 self._written.set()
                 await asyncio.sleep(RETRY_S)
                 continue
-            for name, _ in batch:
-                self._unwritten_bytes -= self._unwritten.pop(name).memory_bytes
+            self._release([name for name, _ in batch])
             self._problem = None
             self._written.set()
             if not self._unwritten:

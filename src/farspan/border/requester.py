@@ -34,7 +34,7 @@ from farspan.border.messages import CROSSING_KINDS, MessageName
 from farspan.border.meter import Meter, Payer
 from farspan.border.rate import Rate
 from farspan.border.sender import Transfer
-from farspan.border.store import Message, hashed
+from farspan.border.store import BUFFER_SHARE, Message, hashed
 from farspan.concurrency import Tasks
 from farspan.errors import BadInput, FarspanError, Forbidden, Unavailable
 from farspan.sitelog.host import Host
@@ -96,6 +96,8 @@ class Requester:
         self._wants: dict[int, tuple[Receiver, MessageName]] = {}
         self._unasked: dict[Receiver, deque[MessageName]] = {}
         self._storing: dict[asyncio.Task[None], int] = {}
+        share_bytes = BUFFER_SHARE * host.config.memory_bytes / max(len(host.config.peers), 1)
+        self._most_bytes = min(STORING_BYTES, share_bytes)
         self._held_up = False
         self.channel.on_frame = lambda: None if self.pinged_at is None else on_change()
         self._tasks.start(self._read_all())
@@ -266,7 +268,7 @@ class Requester:
         self._storing[task] = len(payload)
         task.add_done_callback(self._storing.pop)
         while len(self._storing) > 1 and (
-            len(self._storing) > STORING_MESSAGES or sum(self._storing.values()) > STORING_BYTES
+            len(self._storing) > STORING_MESSAGES or sum(self._storing.values()) > self._most_bytes
         ):
             self._held_up = True
             await asyncio.wait(self._storing, return_when=asyncio.FIRST_COMPLETED)

@@ -36,6 +36,7 @@ MAX_LIST_BYTES = 2**20
 HASH_IN_THREAD_BYTES = 256 * 2**10
 MAX_CACHE_BYTES = 96 * 2**20
 CACHE_SHARE = 1 / 24  # of the node's memory budget
+BUFFER_SHARE = 1 / 64  # of it: at most for messages that arrive, and for those not yet written
 ENTRY_BYTES = 512  # what holding a message in memory costs beyond its payload
 
 
@@ -94,6 +95,8 @@ class Store:
         self._cache: OrderedDict[Where, Message] = OrderedDict()
         self._cache_bytes = 0
         self._max_cache_bytes = min(MAX_CACHE_BYTES, CACHE_SHARE * host.config.memory_bytes)
+        self.unwritten_bytes = 0
+        """Of all jobs' messages that wait in this gateway's memory for a disk."""
         host.rpc.serve(KEEP, self._keep_spare)
         host.rpc.serve(NAMES, self._names)
         host.rpc.serve(READ, self._read)

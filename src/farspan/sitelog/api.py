@@ -22,8 +22,20 @@ class Hardware(Struct, frozen=True, array_like=True):
     power: Annotated[float, Meta(gt=0)]  # their number, times the speed of one
 
 
+class Slowness(Struct, frozen=True):
+    """How a node lags behind the others of its site."""
+
+    pace: float  # as a share of theirs
+    stalls: bool = False  # it stands still again and again, so that any call to it may wait long
+
+    def __str__(self) -> str:
+        if self.stalls:
+            return f"stalls for {1 - self.pace:.0%} of the time"
+        return f"runs at {self.pace:.0%} of its peers' pace"
+
+
 class NodeInfo(Struct, frozen=True, kw_only=True):
-    """What a node's process declares. Only `speed` and `disk_hangs` change while it runs."""
+    """What a node's process declares. Only `speed`, `slow` and `disk_hangs` ever change."""
 
     threads: int
     memory_bytes: int
@@ -33,3 +45,4 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     hardware: Hardware | None = None
     disk_hangs: bool = False
     copies: int = MIN_COPIES  # as its configuration has it
+    slow: Slowness | None = None

@@ -63,6 +63,7 @@ class Core:
         self.leaving = False  # the process is about to stop
         self.unfit = False  # it cannot do a leader's work
         self.astray = False  # by its clock, other nodes' certificates may not be valid
+        self.slow = False  # another keeper would do a leader's work much faster
         self._random = random
         self._now_us = now_us
         self._outbox: list[tuple[str, AnyMessage]] = []
@@ -155,7 +156,8 @@ class Core:
     def _reluctant(self) -> bool:
         roster = self.journal.roster
         outsider = self.node not in roster.keepers or self.node in roster.draining
-        return outsider or self.leaving or self.unfit or self.astray or self.journal.failing
+        impaired = self.unfit or self.astray or self.slow or self.journal.failing
+        return outsider or self.leaving or impaired
 
     def _send(self, node: str, message: AnyMessage) -> None:
         if node == self.node:

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any
 
@@ -14,7 +14,7 @@ from farspan.config import NodeConfig
 from farspan.errors import NotFound, Unavailable
 from farspan.placement import Placement
 from farspan.sitelog import restoring
-from farspan.sitelog.api import Member, NodeInfo
+from farspan.sitelog.api import Member, NodeInfo, Slowness
 from farspan.sitelog.core import FORCE_EXPIRY_S
 from farspan.sitelog.diagnosis import diagnose
 from farspan.sitelog.disk_watch import watch_disk
@@ -42,6 +42,11 @@ def _release(info: NodeInfo) -> int:
     """A fingerprint begins with a number that rises from release to release."""
     number = info.arithmetic.partition("-")[0]
     return int(number) if number.isdecimal() else 0
+
+
+def _if_few(ailing: list[str], nodes: list[str]) -> list[str]:
+    """If half or more of a site's nodes ail, the load is the likelier cause."""
+    return ailing if len(ailing) == 1 or 2 * len(ailing) < len(nodes) else []
 
 
 class SiteLog:
@@ -245,9 +250,24 @@ class SiteLog:
         return self.info.disk_hangs and self._node in self._few_hung(self._heard())
 
     def _few_hung(self, heard: list[str]) -> list[str]:
-        """The nodes whose disks hang. If half or more do, the load is the likelier cause."""
-        hung = [node for node in heard if self._nodes.state[node].disk_hangs]
-        return hung if len(hung) == 1 or 2 * len(hung) < len(heard) else []
+        return _if_few([node for node in heard if self._nodes.state[node].disk_hangs], heard)
+
+    def slow(self) -> dict[str, Slowness]:
+        """The live nodes that are much slower than the rest. They are asked only if need be."""
+        live = self.live()
+        found = {node: slow for node in live if (slow := self._nodes.state[node].slow)}
+        return {node: found[node] for node in _if_few(list(found), live)}
+
+    def slow_last(self, nodes: Iterable[str]) -> list[str]:
+        """The nodes in their order, but with the slow ones at the end."""
+        slow = self.slow()
+        return sorted(nodes, key=lambda node: node in slow)
+
+    def _has_faster_keeper(self) -> bool:
+        if not self.info.slow or self._node not in (slow := self.slow()):
+            return False
+        roster = self._replica.core.journal.roster
+        return bool((roster.keepers.keys() - roster.draining - slow.keys()) & set(self.live()))
 
     def _heard(self) -> list[str]:
         arithmetic = self.arithmetic()
@@ -270,6 +290,11 @@ class SiteLog:
     def declare_speed(self, speed: float) -> None:
         """Change this node's `NodeInfo`. The others see it once the log has taken it."""
         self.info = replace(self.info, speed=speed)
+        self._replica.changed.fire()
+
+    def declare_slow(self, slow: Slowness | None) -> None:
+        """Like `declare_speed`. A slow node hands the lead over."""
+        self.info = replace(self.info, slow=slow)
         self._replica.changed.fire()
 
     def arithmetic(self) -> str:
@@ -343,6 +368,7 @@ class SiteLog:
         """Catch up, then keep this process registered, also after a recovery drops the entry."""
         while not self._replica.unreadable:
             self._replica.core.unfit = self.differs or self.left_for_its_disk
+            self._replica.core.slow = self._has_faster_keeper()
             if self._nodes.state.get(self._node) == self.info:
                 if not self.caught_up:
                     self._replica.caught_up = True
