@@ -1,12 +1,15 @@
 """Jobs that run together share a node's memory budget."""
 
 import asyncio
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 
 from farspan.node.node import Node
-from farspan.runtime import service
-from farspan.runtime.memory import Shape, divide_among
+from farspan.runtime import service, turns
+from farspan.runtime.memory import Shape, divide_among, least_share
+from farspan.sim.federation import Federation
 from tests.engine.harness import Run, same_bits, split, tastes
 from tests.engine.test_forms import Sites
 from tests.support import keys
@@ -24,6 +27,72 @@ def test_eight_jobs_fit_one_budget_and_each_has_a_task(budget):
     assert 0 < kept_bytes < budget - columns_bytes - sum(2 * part.work_bytes for part in parts)
     for job, part in zip(jobs, parts, strict=True):
         assert 0 < part.tasks * 3 * job.strip_bytes <= part.work_bytes
+
+
+def test_a_large_shard_needs_more_room_than_a_strip():
+    job = Shape(1_000_000, STRIP)
+    assert least_share(2 * GIB, job, 0) < 1 / 8 < least_share(2 * GIB, job, 200 * 2**20)
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    clock = SimpleNamespace(now_s=0.0, monotonic=lambda: clock.now_s)
+    monkeypatch.setattr(turns, "time", clock)
+    return clock
+
+
+async def asking(site, job):
+    task = asyncio.create_task(site.wait(job))
+    await asyncio.sleep(0)
+    return task
+
+
+def test_the_oldest_jobs_that_fit_run_and_a_newer_one_yields_between_its_steps(clock):
+    async def main():
+        site = turns.Turns()
+        with site.entered("b", 2, 0.4), site.entered("c", 3, 0.4), site.entered("tiny", 4, 0.1):
+            assert [(await asking(site, job)).done() for job in "bc"] == [True, True]
+            with site.entered("a", 1, 0.4):
+                oldest = await asking(site, "a")
+                assert site.ahead_of("a") == ["b", "c"]
+                assert (await asking(site, "b")).done()
+                newest = await asking(site, "c")
+                await oldest
+                assert site.ahead_of("c") == ["a", "b"] and not newest.done()
+                assert (await asking(site, "tiny")).done()
+            await newest
+
+    asyncio.run(main())
+
+
+def test_a_job_keeps_its_place_only_while_it_computes(clock):
+    async def main():
+        site = turns.Turns()
+        with site.entered("stuck", 1, 3.0), site.entered("next", 2, 3.0):
+            await site.wait("stuck")
+            waiting = await asking(site, "next")
+            for _ in range(10):
+                clock.now_s += turns.IDLE_S / 2
+                site.note_work("stuck")
+                assert site.ahead_of("next") == ["stuck"]
+            clock.now_s += turns.IDLE_S
+            await waiting
+
+    asyncio.run(main())
+
+
+def test_jobs_of_two_homes_all_end_where_each_site_has_room_for_one(tmp_path):
+    with Federation(tmp_path, 2, wan=None, policy="open", threads=1, memory_bytes=2**21) as sites:
+        matrices = split(tastes(3000, 9000), (0.5, 0.5))
+        swapped = SimpleNamespace(sites=sites.sites[::-1], connect=sites.connect)
+        homes = [(sites, matrices), (swapped, matrices[::-1])] * 3
+        runs = [Run(*home, 8) for home in homes]
+        alone = runs[0].fit()
+        with ThreadPoolExecutor(len(runs)) as pool:
+            models = list(pool.map(Run.fit, runs))
+        assert all(same_bits(model, alone) for model in models)
+        timelines = (each for model in models for each in model.manifest.timeline.values())
+        assert any("other jobs" in phase.critical_path_s for each in timelines for phase in each)
 
 
 def test_a_job_gives_up_half_of_its_room_while_another_runs_and_keeps_its_bits(

@@ -1,6 +1,7 @@
 from collections import Counter
 
-from farspan.runtime.placement import place, spare_gateway
+from farspan.runtime.placement import paces, place, spare_gateway
+from farspan.sitelog.api import Slowness
 
 THREADS = {"a": 4, "b": 4, "c": 8}
 ALL_UP = dict.fromkeys(THREADS, 1.0)
@@ -16,6 +17,16 @@ def test_only_the_work_of_a_dead_or_slow_node_moves():
         now = place(range(64), THREADS, pace)
         assert now.count("a") == left
         assert all(old in (new, "a") for old, new in zip(usual, now, strict=True))
+
+
+def test_a_slow_node_takes_part_only_if_it_adds_much_or_must():
+    slow = {"c": Slowness(0.2)}
+    assert paces("abc", THREADS, slow, "a") == ALL_UP | {"c": 0.2}
+    alike = dict.fromkeys("abc", 4)
+    assert paces("abc", alike, slow, "a") == {"a": 1, "b": 1}
+    assert paces("c", alike, slow, "c") == {"c": 1}
+    leading = paces("abc", alike, slow, "c")
+    assert "c" in leading and "c" not in place(range(64), alike, leading)
 
 
 def test_the_gateway_of_a_large_site_has_work_only_if_no_other_node_is_up():

@@ -149,6 +149,7 @@ class Channel:
 
     def _for_each_part(self, work: Callable[[int], Awaitable[None]]) -> None:
         async def all_parts() -> None:
+            await self._site.turn()
             await together(map(work, range(len(self.split.owners))))
 
         if self._site.leads:

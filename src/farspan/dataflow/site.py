@@ -213,6 +213,9 @@ class Site(ABC):
     def offer(self, address: Address, to: Sequence[str]) -> None:
         """Let other sites pull a stored message."""
 
+    async def turn(self) -> None:  # noqa: B027
+        """Wait until other jobs leave room for making more messages."""
+
     async def expect(self, address: Address) -> None:  # noqa: B027
         """Ask for another site's message ahead of need, where asking takes time."""
 

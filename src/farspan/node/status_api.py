@@ -10,6 +10,7 @@ from farspan.jobs.api import JobStatus, Sites
 from farspan.jobs.checkup import Checkup
 from farspan.node.api import Health
 from farspan.rows.api import Erasure
+from farspan.sitelog.api import Slowness
 from farspan.versions.api import Loss, VersionSummary
 
 NodeState = Literal["up", "draining", "not ready", "down"]
@@ -24,6 +25,7 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     health: Health | None  # None: it does not answer the node that was asked
     checkup: Checkup | None = None
     zone: str | None = None
+    slow: Slowness | None = None  # None: it keeps up with its peers
 
 
 class DatasetStatus(Struct, frozen=True, kw_only=True):

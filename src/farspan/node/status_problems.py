@@ -74,6 +74,9 @@ def _of_node(status: SiteStatus, node: NodeStatus) -> Iterator[Problem]:
     def warning(cause: str, advice: str) -> Problem:
         return Problem("warning", f"{status.site}/{node.node}", f"node {node.node} {cause}", advice)
 
+    if node.slow:
+        advice = "Others do its work until it recovers. Check its machine's load, memory and heat."
+        yield warning(f"is slow: it {node.slow}", advice)
     health = node.health
     if health is None:
         if node.state == "down":

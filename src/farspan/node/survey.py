@@ -84,6 +84,7 @@ class Survey:
             threads=threads,
             health=health,
             zone=log.placement().zones.get(node),
+            slow=log.slow().get(node),
         )
 
 

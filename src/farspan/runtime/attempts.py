@@ -16,14 +16,16 @@ from farspan.dataflow.site import Address
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows.service import RowService
-from farspan.runtime.calls import OPEN, VERIFY, Assignment
+from farspan.runtime.calls import BEHIND, OPEN, VERIFY, Assignment
 from farspan.runtime.damage import Damage
 from farspan.runtime.estimate import usual_rounds
 from farspan.runtime.order import Order, Progress
-from farspan.runtime.placement import spare_gateway
+from farspan.runtime.placement import paces, spare_gateway
 from farspan.runtime.site import NodeSite
 from farspan.runtime.stragglers import Lags, Stragglers
 from farspan.runtime.timeline import Timeline
+from farspan.runtime.turns import Turns
+from farspan.sitelog.api import Slowness
 from farspan.sitelog.host import Host
 from farspan.specs import Solution
 from farspan.versions.api import StagedBlock
@@ -37,11 +39,6 @@ _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.05, 2.0
 _OPEN_TIMEOUT_S = 30.0
 _VERIFY_TIMEOUT_S = 3600.0  # a node reads all its scratch files
 _TRIES_FOR_EACH_END = 3  # of a cut. The end that stays may lack rows that only the other has.
-_UNMOVED_PHASES = ("starting", "snapshot", "publish")  # moving work would repeat all of them
-_FIRST_REST_S, _LONGEST_REST_S = 1.0, 15.0  # after a trial that finds nothing
-_LONGEST_EVIDENCE_S = 15.0  # that a node is slow, in a job so large that a replay takes as long
-_RESULT_ENTRIES_PER_S, _ROW_ENTRIES_PER_S = 5e7, 5e7  # of a replay; the latter at each node
-_SPARING_NODES = 6  # a site with this many does better without a slow node than with its share
 
 logger = logging.getLogger(__name__)
 
@@ -58,6 +55,7 @@ class Attempts:
         join: Join,
         stragglers: Stragglers,
         damage: Damage,
+        turns: Turns,
         last_shards: int,
     ) -> None:
         self._host = host
@@ -67,10 +65,11 @@ class Attempts:
         self._join = join
         self._stragglers = stragglers
         self._damage = damage
+        self._turns = turns
         self._remade = defaultdict[int, set[Address]](set)  # by era
         self._last_shards = last_shards
         self._lags = Lags()
-        self._slow: dict[str, float] = {}  # each such node's pace
+        self._slow: dict[str, Slowness] = {}  # as the present attempt was planned
 
     async def run(self, on_progress: Callable[[Progress], None]) -> Result:
         """Try until the job is done or refused."""
@@ -139,31 +138,32 @@ class Attempts:
         self, policy: bytes, first_leader: str, timeline: Timeline
     ) -> tuple[NodeSite, Program]:
         """Open an attempt on every node that will take it."""
-        log, members = self._host.log, self._host.log.members()
+        log, members, leader = self._host.log, self._host.log.members(), self._host.config.node
         threads = {n: log.node_info(n).threads for n in sorted(members) if log.has_joined(n)}
         threads = spare_gateway(threads, first_leader)
         up = [node for node in log.live() if not members[node].draining] or log.live()
-        up = await self._stragglers.connected(up, timeline.progress.resumed // _TRIES_FOR_EACH_END)
-        if len(up) >= _SPARING_NODES:
-            up = [node for node in up if node not in self._slow or node == self._host.config.node]
-        while up:
+        self._slow, turn = log.slow(), timeline.progress.resumed // _TRIES_FOR_EACH_END
+        parted = await self._stragglers.parted(list(paces(up, threads, self._slow, leader)), turn)
+        up = [node for node in up if node not in parted]
+        while pace := paces(up, threads, self._slow, leader):
             assignment = Assignment(
                 order=self._order,
                 policy=policy,
                 attempt=secrets.randbits(62),
                 era=self._damage.era(),
-                leader=self._host.config.node,
+                leader=leader,
                 size_bound=self._rows.size_bound(self._order.cut),
                 last_shards=self._last_shards,
                 threads=threads,
-                pace={node: self._slow.get(node, 1.0) for node in up},
+                pace=pace,
             )
             joined = self._join(assignment, self._exchange, timeline)
-            taken = await together(self._offer(node, assignment) for node in up)
+            taken = await together(self._offer(node, assignment) for node in pace)
             if all(taken):
-                timeline.progress.left_out = sorted(threads.keys() - set(up))
+                timeline.progress.left_out = sorted(threads.keys() - pace.keys())
                 return joined
-            up = [node for node, took in zip(up, taken, strict=True) if took]
+            refusing = {node for node, took in zip(pace, taken, strict=True) if not took}
+            up = [node for node in up if node not in refusing]
         raise Unavailable(f"no node of site {self._host.config.site} can take work")
 
     async def _offer(self, node: str, assignment: Assignment) -> bool:
@@ -172,32 +172,34 @@ class Attempts:
         return False
 
     async def _watch(self, site: NodeSite, timeline: Timeline) -> None:
-        """Report progress, and end the attempt as soon as one of its nodes is down or slow."""
-        sound = [node for node in site.nodes if node not in self._slow]
-        suspects = asyncio.Queue[str]()
+        """Report progress, and end the attempt as soon as its work should be elsewhere."""
+        watching = self._follow(site, timeline), self._fail_at_new_pace(site, timeline.progress)
+        await together([*watching, *map(self._host.fail_when_down, site.nodes)])
 
-        async def follow() -> None:
-            self._lags.restart()
-            while True:
-                await asyncio.sleep(_TICK_S)
-                clocks = await together(map(site.clock_of, site.nodes))
-                timeline.tick(clocks)
-                computed_s = {n: c.compute_s for n, c in zip(site.nodes, clocks, strict=True)}
-                suspect = self._lags.suspect({n: computed_s[n] for n in sound})
-                if suspect and suspects.empty() and timeline.progress.phase not in _UNMOVED_PHASES:
-                    suspects.put_nowait(suspect)
+    async def _follow(self, site: NodeSite, timeline: Timeline) -> None:
+        self._lags.restart()
+        job, total_s = self._order.job, 0.0
+        while True:
+            await asyncio.sleep(_TICK_S)
+            clocks = await together(map(site.clock_of, site.nodes))
+            before_s, total_s = total_s, sum(clock.compute_s for clock in clocks)
+            if total_s > before_s or any(clock.computing for clock in clocks):
+                self._turns.note_work(job)
+            timeline.progress.behind = self._turns.ahead_of(job)
+            timeline.tick(clocks)
+            by_node = zip(site.nodes, clocks, strict=True)
+            computed_s = {node: own.compute_s for node, own in by_node if node not in self._slow}
+            if suspect := self._lags.suspect(computed_s):
+                await self._host.rpc.call(suspect, BEHIND, None, None)
 
-        async def examine() -> None:
-            rest_s, order, (_, entries) = _FIRST_REST_S, self._order, site.assignment.size_bound
-            replay_s = order.columns * order.model.k / _RESULT_ENTRIES_PER_S
-            replay_s += entries / len(site.nodes) / _ROW_ENTRIES_PER_S
-            while True:
-                node, over_s = await suspects.get(), min(replay_s, _LONGEST_EVIDENCE_S)
-                pace = await self._stragglers.slow_pace(node, sound, over_s)
-                if pace and timeline.progress.phase not in _UNMOVED_PHASES:
-                    self._slow[node] = pace
-                    raise Unavailable(f"node {node} is slow, so others take over most of its work")
-                await asyncio.sleep(rest_s)
-                rest_s = min(2 * rest_s, _LONGEST_REST_S)
-
-        await together([follow(), examine(), *map(self._host.fail_when_down, site.nodes)])
+    async def _fail_at_new_pace(self, site: NodeSite, progress: Progress) -> None:
+        """A node that has recovered waits for the next job, unless it would save a round."""
+        while True:
+            slow = self._host.log.slow()
+            for node in site.nodes:
+                if node in slow and slow[node] != self._slow.get(node):
+                    raise Unavailable(f"node {node} is slow: it {slow[node]}, so its work moves")
+            recovered = set(self._host.log.live()).intersection(self._slow) - slow.keys()
+            if recovered and progress.rounds_estimate - progress.round > len(site.nodes):
+                raise Unavailable(f"node {min(recovered)} has recovered, and gets its work back")
+            await self._host.log.changed()

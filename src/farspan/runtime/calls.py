@@ -41,6 +41,7 @@ class Clock(Struct, array_like=True):
     compute_s: float = 0.0
     disk_s: float = 0.0
     network_s: float = 0.0
+    computing: int = 0  # tasks whose time has yet to be added
 
 
 class Reply(Struct, frozen=True, array_like=True):
@@ -57,4 +58,8 @@ CALL: Method[Call, Reply] = Method("runtime.call", Call, Reply)
 VERIFY: Method[int, None] = Method("runtime.verify", int, None)
 """Checks a node's scratch files. Raises if anything of that era may rest on a damaged one."""
 PACE: Method[None, float] = Method("runtime.pace", None, float)
+"""Runs one trial of the node's pace."""
+STALLED: Method[None, float] = Method("runtime.stalled", None, float)
+BEHIND: Method[None, None] = Method("runtime.behind", None, None)
+"""Tells a node that it has fallen behind in a job."""
 UNREACHED: Method[list[str], list[str]] = Method("runtime.unreached", list[str], list[str])

@@ -7,6 +7,7 @@ _LIBRARY_BYTES, _COLUMN_BYTES = 200 * 2**20, 32
 _STRIP_TASK_ARRAYS = 3  # strip-sized arrays that a task holds, on average
 _TASKS_PER_THREAD = 2  # since half of them wait for other nodes
 _WORK_SHARES = 4  # tasks of two kinds at once, their transfers, and gaps in the heap
+_ROOM_SHARE = 1 / (_WORK_SHARES + 1)  # of the usable memory, at most, for one of those
 
 
 class Memory(NamedTuple):
@@ -24,6 +25,19 @@ class Shape(NamedTuple):
     strip_bytes: int  # of one strip of the components
 
 
+def least_share(budget_bytes: int, job: Shape, shard_bytes: int) -> float:
+    """Of the room for work, to run one task: on a strip, or to lay out a shard.
+
+    Shards are laid out while no other kind of task runs, and so have two kinds' room.
+    """
+    room_bytes = _ROOM_SHARE * _usable(budget_bytes, _COLUMN_BYTES * job.columns)
+    return max(_STRIP_TASK_ARRAYS * job.strip_bytes, shard_bytes / 2) / max(room_bytes, 1)
+
+
+def _usable(budget_bytes: int, columns_bytes: int) -> int:
+    return max(budget_bytes * 3 // 4, budget_bytes - _LIBRARY_BYTES - columns_bytes)
+
+
 def divide(budget_bytes: int, threads: int, columns: int, strip_bytes: int) -> Memory:
     """For a job that runs alone."""
     return divide_among(budget_bytes, threads, [Shape(columns, strip_bytes)])[0]
@@ -32,14 +46,14 @@ def divide(budget_bytes: int, threads: int, columns: int, strip_bytes: int) -> M
 def divide_among(budget_bytes: int, threads: int, jobs: Sequence[Shape]) -> list[Memory]:
     """Jobs share the room for work that one would have, and one limit covers the state of all.
 
-    Each may always run one task of a kind, since another site may be waiting for just that job.
+    Each may run at least one task of a kind. If those do not all fit, the jobs take `Turns`.
     """
     *others, widest = sorted(_COLUMN_BYTES * job.columns for job in jobs)
-    usable = max(budget_bytes * 3 // 4, budget_bytes - _LIBRARY_BYTES - widest)
+    usable = _usable(budget_bytes, widest)
     most_tasks, work = _TASKS_PER_THREAD * threads + 1, []
     for job in jobs:
         task_bytes = _STRIP_TASK_ARRAYS * job.strip_bytes
-        alone = min(usable // 5, max(most_tasks * task_bytes, usable // 20))
+        alone = min(int(_ROOM_SHARE * usable), max(most_tasks * task_bytes, usable // 20))
         share = max(alone // len(jobs), min(alone, task_bytes))
         work.append((max(1, min(most_tasks, share // task_bytes)), share))
     kept_bytes = max(0, usable - sum(others) - _WORK_SHARES * sum(share for _, share in work))

@@ -4,9 +4,11 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 
 from farspan.algorithm.layout import deal
+from farspan.sitelog.api import Slowness
 
 _GATEWAY_THREADS, _MANY_NODES = 2, 5
 _AMPLE_NODES = 10  # the gateway then keeps its network, too, for the links
+_LEAST_HELP = 1 / 8  # of the others' power, for which a slow node is worth waiting for at each step
 
 
 def place(units: Sequence[int], threads: Mapping[str, int], pace: Mapping[str, float]) -> list[str]:
@@ -16,7 +18,7 @@ def place(units: Sequence[int], threads: Mapping[str, int], pace: Mapping[str, f
     """
     members, up = list(threads), list(pace)
     usual = [members[taker] for taker in deal(len(units), list(threads.values()))]
-    room = {node: round(count * pace.get(node, 0)) for node, count in Counter(usual).items()}
+    room = {node: int(count * pace.get(node, 0)) for node, count in Counter(usual).items()}
     placed, moved = {}, []
     for unit, node in zip(units, usual, strict=True):
         room[node] -= 1
@@ -28,6 +30,18 @@ def place(units: Sequence[int], threads: Mapping[str, int], pace: Mapping[str, f
     takers = deal(len(moved), [(threads[n] if best else 1) * (pace[n] >= best) for n in up])
     placed |= {unit: up[taker] for unit, taker in zip(moved, takers, strict=True)}
     return [placed[unit] for unit in sorted(units)]
+
+
+def paces(
+    up: Sequence[str], threads: Mapping[str, int], slow: Mapping[str, Slowness], leader: str
+) -> dict[str, float]:
+    """The nodes that should take part, each with its pace. The leader must, if only to lead."""
+    sound = {node: 1.0 for node in up if node not in slow}
+    least_power = _LEAST_HELP * sum(threads[node] for node in sound)
+    steady = {node: slow[node].pace for node in up if node in slow and not slow[node].stalls}
+    helping = {node: pace for node, pace in steady.items() if pace * threads[node] > least_power}
+    chosen = {leader: 0.0} | sound | helping if sound else dict.fromkeys(up, 1.0)
+    return {node: chosen[node] for node in up if node in chosen}
 
 
 def spare_gateway(threads: Mapping[str, int], gateway: str) -> dict[str, int]:

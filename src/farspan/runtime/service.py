@@ -8,6 +8,7 @@ from typing import Any, NoReturn
 import msgspec
 
 from farspan.algorithm.job import Job
+from farspan.algorithm.layout import BUILD_BYTES_PER_ENTRY, Layout, shard_count
 from farspan.algorithm.solve import solve
 from farspan.border.exchange import Exchange
 from farspan.concurrency import first_of, together_within
@@ -20,8 +21,9 @@ from farspan.runtime.attempts import Attempts, Result
 from farspan.runtime.calls import CALL, OPEN, VERIFY, Assignment, Call, Reply
 from farspan.runtime.damage import Damage
 from farspan.runtime.lasting import NO_JOB, JobTiles, TileCache
-from farspan.runtime.memory import Shape, divide, divide_among
+from farspan.runtime.memory import Shape, divide, divide_among, least_share
 from farspan.runtime.order import Order, Progress
+from farspan.runtime.pace import PaceWatch
 from farspan.runtime.scratch import Key, Scratch
 from farspan.runtime.secret import Secret
 from farspan.runtime.site import NodeSite
@@ -29,12 +31,14 @@ from farspan.runtime.source import NodeSource
 from farspan.runtime.stragglers import Stragglers
 from farspan.runtime.timeline import Timeline
 from farspan.runtime.trace import current
+from farspan.runtime.turns import Turns
 from farspan.sitelog.host import Host
 from farspan.specs import Solution
 from farspan.versions.service import VersionService
 
 _SETTLE_S = 5.0
-_TRIM_EVERY_S, _TRIM_SHARE = 1.0, 0.95  # of the memory budget
+_TRIM_EVERY_S, _TRIM_SHARE = 0.2, 0.9  # of the memory budget
+_REPLAYED_PER_S = 5e7  # entries of the result, and of one node's rows
 
 
 class Engine:
@@ -53,6 +57,9 @@ class Engine:
         self._damage = Damage(host, self._scratch, self._start_over)
         self._secret = Secret(host)
         self._stragglers = Stragglers(host)
+        self._turns = Turns()
+        self.pace = PaceWatch(host, self._replay_s)
+        host.keep_running("runtime.watch_pace", self.pace.run)
         self.budget = Budget(host, rows)
         self.taken_bytes: Callable[[], int] = lambda: 0
         """Of the node's memory budget, by what stays beside a job."""
@@ -76,15 +83,31 @@ class Engine:
             self._join,
             self._stragglers,
             self._damage,
+            self._turns,
             shards,
         )
-        return await attempts.run(on_progress)
+        rows, entries = self._rows.size_bound(order.cut)
+        shard_bytes = BUILD_BYTES_PER_ENTRY * entries // shard_count(rows, entries, order.columns)
+        need = least_share(self._budget_bytes(leads=True), _shape(order), shard_bytes)
+        with self._turns.entered(order.job, order.cut.time_us, need):
+            return await attempts.run(on_progress)
+
+    def _budget_bytes(self, leads: bool) -> int:
+        """What jobs may use. The leader keeps some for the messages that it relays."""
+        memory_bytes = self._host.config.memory_bytes
+        return memory_bytes - memory_bytes // 16 * leads - self.taken_bytes()
 
     def keep_only(self, jobs: Collection[str]) -> None:
         """Forget all other jobs."""
         if ended := self._sites.keys() - set(jobs):
             self._close(ended)
             self._host.spawn(self._clean_up())
+
+    def _replay_s(self) -> float:
+        """About how long other nodes would take to make this one's part of the running jobs."""
+        jobs = [site.assignment for site in self._working]
+        results = sum(job.order.columns * job.order.model.k for job in jobs)
+        return (results + sum(job.size_bound[1] / len(job.pace) for job in jobs)) / _REPLAYED_PER_S
 
     async def _drop_erased(self) -> None:
         """A job that awaits its home's decision outlives its cut, and its scratch has the rows."""
@@ -155,13 +178,17 @@ class Engine:
             allowance=order.allowance,
             all_decide=order.all_decide,
         )
-        layout, relayed_bytes = job.layout, config.memory_bytes // 16 * (exchange is not None)
-        strip_bytes = layout.strip_width * layout.width * (8 if layout.textbook else 4)
-        budget_bytes = config.memory_bytes - relayed_bytes - self.taken_bytes()
-        shape = Shape(job.columns, strip_bytes)
+        budget_bytes, shape = self._budget_bytes(leads=exchange is not None), _shape(order)
         memory = divide(budget_bytes, config.threads, *shape)
         site = NodeSite(
-            self._host, self._scratch, self._damage, assignment, memory, exchange, self._device
+            self._host,
+            self._scratch,
+            self._damage,
+            assignment,
+            memory,
+            exchange,
+            self._device,
+            self._turns,
         )
         arithmetic = self._host.log.arithmetic()
         source = NodeSource(
@@ -235,6 +262,11 @@ class Engine:
         if site is None or site.assignment.attempt != call.attempt:
             raise Unavailable(f"node {self._host.config.node} is not working on this attempt")
         return await site.serve(call)
+
+
+def _shape(order: Order) -> Shape:
+    layout = Layout(order.columns, order.model.k, order.settings, order.model.k * order.warm)
+    return Shape(order.columns, layout.strip_width * layout.width * (8 if layout.textbook else 4))
 
 
 async def _follow(program: Coroutine[Any, Any, object]) -> None:

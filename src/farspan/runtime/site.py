@@ -24,6 +24,7 @@ from farspan.runtime.memory import Memory
 from farspan.runtime.placement import place
 from farspan.runtime.scratch import Key, Scratch
 from farspan.runtime.trace import Trace, current
+from farspan.runtime.turns import Turns
 from farspan.sitelog.host import Host
 
 Args = TypeVarTuple("Args")
@@ -44,6 +45,7 @@ class NodeSite(Site):
         memory: Memory,
         exchange: Exchange | None,
         device: Device,
+        turns: Turns,
     ) -> None:
         config, nodes = host.config, sorted(assignment.pace)
         place = config.site, assignment.order.sites, config.node, nodes, assignment.leader
@@ -57,6 +59,7 @@ class NodeSite(Site):
         self.remade: set[Address] | None = None
         """If the job has met damage: the site's messages made since. Only those count as stored."""
         self._host = host
+        self._turns = turns
         self._scratch = scratch
         self._damage = damage
         self._checked: set[Key] = set()  # in this phase
@@ -75,7 +78,11 @@ class NodeSite(Site):
         return place(units, self.assignment.threads, self.assignment.pace)
 
     async def compute(self, fn: Callable[[*Args], T], *args: *Args) -> T:
-        result, _, wall_s = await self.trace.compute(self._host.timed, partial(fn, *args))
+        self.clock.computing += 1
+        try:
+            result, _, wall_s = await self.trace.compute(self._host.timed, partial(fn, *args))
+        finally:
+            self.clock.computing -= 1
         self.clock.compute_s += wall_s / self._host.config.threads
         return result
 
@@ -190,6 +197,9 @@ class NodeSite(Site):
         self._stored[address].set()
         for site in to:
             self.trace.sending(site)
+
+    async def turn(self) -> None:
+        await self.trace.wait("other jobs", self._turns.wait(self._job))
 
     async def expect(self, address: Address) -> None:
         self._wanted.add(address)

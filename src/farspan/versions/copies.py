@@ -236,12 +236,13 @@ class Copies:
     def _targets(self, name: str) -> list[str]:
         """Where a file's copies should go, best first."""
         nodes = self.lasting(self._host.log.live())
-        return sorted(nodes, key=lambda node: digest_of(f"{node} {name}".encode()))
+        nodes.sort(key=lambda node: digest_of(f"{node} {name}".encode()))
+        return self._host.log.slow_last(nodes)
 
     def _by_preference(self, nodes: Iterable[str]) -> list[str]:
-        """This node, then those that are up. Each node starts with a different neighbour."""
-        live = self._host.log.live()
-        return sorted(nodes, key=lambda n: (n != self._node, n not in live, n < self._node, n))
+        """This node, then those that are up and fast. Each starts with a different neighbour."""
+        live, slow, here = self._host.log.live(), self._host.log.slow(), self._node
+        return sorted(nodes, key=lambda n: (n != here, n not in live, n in slow, n < here, n))
 
     async def _get(self, name: str, holders: list[str]) -> NDArray[np.uint8]:
         errors = []

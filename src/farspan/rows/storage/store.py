@@ -124,6 +124,7 @@ class Store:
             await log.changed(PATIENCE_S / 10)  # liveness follows an election
         order = [only] if only else list(log.members())
         shuffle(order)
+        order = log.slow_last(order)
         writing: dict[asyncio.Task[None], tuple[str, str]] = {}
         copies: dict[str, str] = {}
         failed: dict[str, str] = {}  # by node, the cause
@@ -309,15 +310,17 @@ class Store:
         return content if digest_of(content) == whole.digest else None
 
     def _by_preference(self, names: Sequence[str]) -> list[list[tuple[str, str]]]:
-        """Each file's (node, copy) pairs: intact, here and live first, and else spread evenly."""
+        """Each file's (node, copy) pairs: intact, here, live and fast first; else at random."""
         files, live, here = self.state.files, set(self.host.log.live()), self.host.config.node
         if any(name not in files for name in names):
             raise Unavailable("compaction has replaced a file of rows")
 
+        slow = self.host.log.slow()
+
         def ranked(file: File) -> list[tuple[str, str]]:
             nodes = sorted(
                 file.copies,
-                key=lambda node: (node in file.damaged, node != here, node not in live, random()),
+                key=lambda n: (n in file.damaged, n != here, n not in live, n in slow, random()),
             )
             return [(node, file.copies[node]) for node in nodes]
 
