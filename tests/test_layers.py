@@ -15,7 +15,7 @@ ROOT = Path(farspan.__file__).parent
 LAYERS = [
     {"errors", "cgroups", "placement"},
     {"specs", "arrays"},
-    {"weighting", "keystream", "accountant", "parameters"},
+    {"weighting", "keystream", "accountant", "parameters", "compatible"},
     {"concurrency", "config", "failpoints", "heap", "steady"},
     {"disk", "supervisor"},
     {"kernels"},

@@ -36,6 +36,10 @@ class Spec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Base of user-written settings, where a misspelt field is an error."""
 
 
+ADDED = Meta(description="left out of requests and answers while it has its default")
+"""Marks a field that a `Spec` has gained since 0.4.0. Clients up to 0.5.0 refuse unknown ones."""
+
+
 class Weighting(Spec, frozen=True, kw_only=True):
     """How raw values become matrix entries. The steps apply in the order of the fields."""
 
@@ -71,7 +75,7 @@ class ModelSpec(Spec, frozen=True, kw_only=True):
     max_drift: Share | None = None  # past either of these, a version waits to be promoted
     max_row_change: Share | None = None  # of any one site's rows
     # A private job scales longer rows down to this length. None: the first job picks one.
-    row_bound: Annotated[float, Meta(ge=1e-30, le=1e30)] | None = None
+    row_bound: Annotated[Annotated[float, Meta(ge=1e-30, le=1e30)] | None, ADDED] = None
 
 
 class SolverSettings(Spec, frozen=True, kw_only=True):

@@ -15,6 +15,7 @@ from urllib.parse import quote, urlencode
 import msgspec
 
 from farspan.client.links import Exchange, Links, Reply, Request
+from farspan.compatible import decode_answer, encode
 from farspan.config import Profile, read_file
 from farspan.errors import BadInput, FarspanError, Forbidden, Unavailable
 from farspan.transport.api import ATTEMPT_HEADER
@@ -88,7 +89,7 @@ class Connection:
         """
         headers = dict(headers or {})
         if json is not None:
-            body = msgspec.json.encode(json)
+            body = encode(json)
             headers["Content-Type"] = "application/json"
         buffers = _buffers(body)
         if buffers or verb != "GET":
@@ -128,7 +129,7 @@ class Connection:
         """Like `request`, for an answer in JSON of the given type."""
         reply = self.request(verb, path, **options)
         try:
-            return msgspec.json.decode(reply.body or b"null", type=answer)
+            return decode_answer(reply.body or b"null", answer)
         except msgspec.DecodeError as error:
             raise FarspanError(f"cannot read {reply.address}'s answer to {path}: {error}") from None
 

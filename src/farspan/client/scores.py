@@ -20,6 +20,7 @@ from farspan.client.items import SiteCatalogue
 from farspan.client.model import Model
 from farspan.client.rows import RowsClient
 from farspan.client.versions import PinnedVersion, VersionsClient
+from farspan.compatible import decode_answer
 from farspan.errors import BadInput, NotFound, NotReady, Unavailable
 from farspan.inputs.pool import Pool
 from farspan.rows.texts import Texts, TextsLike, offsets_of
@@ -236,7 +237,8 @@ class ScoresClient:
     def _plan(self, model: str, version: int | None, current: bool) -> Plan:
         with self._naming_unknown(model):
             body = self._ask(model, version, "plan", Choice(current=current))
-        return msgspec.json.decode(body, type=Plan)
+        plan: Plan = decode_answer(body, Plan)
+        return plan
 
     def _ask(
         self, model: str, version: int | None, what: str, request: object, worker: int = 0

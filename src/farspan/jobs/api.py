@@ -8,7 +8,16 @@ from msgspec.structs import replace
 
 from farspan.exposure.api import Spending, Standing
 from farspan.runtime.order import Progress
-from farspan.specs import MAX_SITES, Allowance, Forecast, ModelSpec, Name, SolverSettings, Spec
+from farspan.specs import (
+    ADDED,
+    MAX_SITES,
+    Allowance,
+    Forecast,
+    ModelSpec,
+    Name,
+    SolverSettings,
+    Spec,
+)
 from farspan.versions.api import Loss
 
 DAY_S = 86_400.0
@@ -74,7 +83,8 @@ class JobRequest(Spec, frozen=True, kw_only=True):
     cap_bytes: Annotated[int, Meta(ge=1, lt=2**62)] | None = None  # default: from the estimate
     allowance: Allowance | None = None  # of the exposure budget, if less than the sites offer
     deadline_s: Annotated[float, Meta(gt=0, le=30 * DAY_S)] = DAY_S
-    forecast: bool = False  # end before the passes, as cancelled, with privacy's likely cost
+    # End before the passes, as cancelled, with privacy's likely cost.
+    forecast: Annotated[bool, ADDED] = False
 
 
 class Plan(Struct, frozen=True, kw_only=True):

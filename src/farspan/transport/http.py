@@ -10,6 +10,7 @@ from typing import Any, NamedTuple, TypeVar, overload
 import msgspec
 from aiohttp import web
 
+from farspan.compatible import encode
 from farspan.config import Limits, NodeConfig
 from farspan.errors import BadInput, FarspanError, Forbidden, NotFound, TooLarge, Unavailable
 from farspan.specs import Name, plain_words
@@ -187,8 +188,7 @@ def caller(request: web.Request) -> Caller:
 
 
 def json_response(value: object, status: int = 200) -> web.Response:
-    body = msgspec.json.encode(value)
-    return web.Response(body=body, status=status, content_type="application/json")
+    return web.Response(body=encode(value), status=status, content_type="application/json")
 
 
 async def reserve(request: web.Request, size_bytes: int) -> None:
