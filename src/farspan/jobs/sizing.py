@@ -15,6 +15,7 @@ from farspan.jobs.protocol import SURVEY, Capacity, Survey
 from farspan.jobs.site import SiteServices
 from farspan.runtime import popularity
 from farspan.runtime.estimate import Data, Estimate, estimate, most_masked_bytes
+from farspan.runtime.trace import REPLAY
 from farspan.specs import Forecast
 from farspan.versions.api import Manifest
 
@@ -120,8 +121,9 @@ class Sizing:
         for number in sorted(numbers, reverse=True):
             last = site.versions.manifest(request.model, number)
             if last and last.wan_bytes and site.name in last.timeline and alike(last):
-                wall_s = sum(times.wall_s for times in last.timeline[site.name])
-                work_s = wall_s - sum(times.links_s for times in last.timeline[site.name])
+                phases = last.timeline[site.name]
+                wall_s = sum(each.wall_s - each.critical_path_s.get(REPLAY, 0) for each in phases)
+                work_s = max(0.0, wall_s - sum(each.links_s for each in phases))
                 per_column = last.wan_bytes / last.solution.columns
                 return Precedent(last.version, last.solution.rounds, per_column, wall_s, work_s)
         return None

@@ -75,7 +75,7 @@ class Attempts:
         """Try until the job is done or refused."""
         order, pause_s = self._order, _FIRST_PAUSE_S
         rounds = usual_rounds(order.settings, order.warm, self._host.config.policy != "open")
-        timeline = Timeline(self._exchange, rounds, on_progress)
+        timeline = Timeline(self._host.config.site, self._exchange, rounds, on_progress)
         while True:
             try:
                 return await self._attempt(timeline)
@@ -93,6 +93,7 @@ class Attempts:
         first_leader = (await self._pinned("leader", config.node.encode())).decode()
         await self._damage.give_up(self._damage.holders().difference(self._host.log.live()))
         first_era = int(await self._pinned("era", b"%d" % self._damage.era()))
+        await timeline.recall()
         site, program = await self._assemble(policy, first_leader, timeline)
         if (era := site.assignment.era) != first_era:
             site.remade = self._remade[era]
@@ -174,7 +175,8 @@ class Attempts:
     async def _watch(self, site: NodeSite, timeline: Timeline) -> None:
         """Report progress, and end the attempt as soon as its work should be elsewhere."""
         watching = self._follow(site, timeline), self._fail_at_new_pace(site, timeline.progress)
-        await together([*watching, *map(self._host.fail_when_down, site.nodes)])
+        failures = map(self._host.fail_when_down, site.nodes)
+        await together([*watching, timeline.keep_noted(), *failures])
 
     async def _follow(self, site: NodeSite, timeline: Timeline) -> None:
         self._lags.restart()

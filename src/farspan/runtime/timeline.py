@@ -1,24 +1,49 @@
-"""Records where a job's wall time goes at one site, phase by phase."""
+"""Records where a job's wall time goes at one site, phase by phase.
 
+Each finished phase is also stored as a note among the job's messages, which stays at the site.
+A new leader reads the notes, since its replay of those phases neither waits nor sends.
+"""
+
+import asyncio
+import contextlib
 import time
 from collections.abc import Callable
 
+from msgspec import Struct, msgpack
+
 from farspan.border.exchange import Exchange
+from farspan.border.messages import MessageName
+from farspan.errors import Refused
+from farspan.failpoints import now_us
 from farspan.runtime.calls import Clock
 from farspan.runtime.order import Progress
 from farspan.runtime.trace import REPLAY, Path, Trace
 from farspan.specs import RoundTimes
 
 _LEAST_S = 0.005
+_GAP = "interrupted"  # the entry for all between the last note and a new leader's start
+
+
+class _Note(Struct, frozen=True):
+    """A finished phase, with the wall clock and the job's meter when the first one began."""
+
+    times: RoundTimes
+    began_us: int
+    began_bytes: int
 
 
 class Timeline:
     """Outlives attempts. A replayed phase adds its time to the entry that it already has."""
 
     def __init__(
-        self, exchange: Exchange, rounds_estimate: int, report: Callable[[Progress], None]
+        self,
+        site: str,
+        exchange: Exchange,
+        rounds_estimate: int,
+        report: Callable[[Progress], None],
     ) -> None:
         self.progress = Progress(rounds_estimate=rounds_estimate)
+        self._site = site
         self._exchange = exchange
         self._report = report
         self._clocks: list[Clock] = []
@@ -29,6 +54,42 @@ class Timeline:
         self._trace: Trace | None = None
         self._outside = "site network"  # what the time between attempts counts as
         self._settled: dict[str, dict[str, float]] = {}  # by phase, of the paths that have ended
+        self._began = now_us(), self._sent_bytes()
+        self._noted: int | None = None  # how many entries have notes, once those are read
+        self._entered = asyncio.Event()
+
+    async def recall(self) -> None:
+        """Before the first attempt, take over the phases that earlier leaders have noted."""
+        if self._noted is not None:
+            return
+        notes: list[_Note] = []
+        while await self._exchange.has(name := self._note_name(len(notes))):
+            notes.append(msgpack.decode(await self._exchange.read(name), type=_Note))
+        self._noted = len(notes)
+        if not notes:
+            return
+        self.tick()
+        earlier, gap = [note.times for note in notes], self._current
+        self._began = began_us, began_bytes = notes[-1].began_us, notes[-1].began_bytes
+        noted_s = sum(times.wall_s for times in earlier)
+        noted_bytes = sum(times.sent_bytes for times in earlier)
+        gap.name, self._outside = _GAP, REPLAY
+        gap.wall_s = max(gap.wall_s, (now_us() - began_us) / 1e6 - noted_s)
+        gap.sent_bytes = max(gap.sent_bytes, self._sent_bytes() - began_bytes - noted_bytes)
+        self._settled = {each.name: each.critical_path_s for each in earlier if each.name != _GAP}
+        self.progress.timeline[:0] = earlier
+
+    async def keep_noted(self) -> None:
+        """Store each phase once the next has begun. Never returns."""
+        assert self._noted is not None
+        while True:
+            self._entered.clear()
+            for times in self.progress.timeline[self._noted : -1]:
+                note = msgpack.encode(_Note(times, *self._began))
+                with contextlib.suppress(Refused):  # a former leader is back with its own note
+                    await self._exchange.put(self._note_name(self._noted), note)
+                self._noted += 1
+            await self._entered.wait()
 
     def follow(self, waiting_on: Callable[[], dict[str, float]], trace: Trace) -> None:
         """Start on a new attempt, whose nodes' clocks start at zero."""
@@ -56,6 +117,7 @@ class Timeline:
         self._current = known[0] if known else RoundTimes(name=name)
         if not known:
             self.progress.timeline.append(self._current)
+            self._entered.set()
             self.progress.trouble, self.progress.resumed = None, 0
         self.progress.phase = phase
         if round is not None:
@@ -95,7 +157,7 @@ class Timeline:
     def _show(self, path: Path) -> None:
         times = self._current
         seconds = dict(self._settled.get(times.name, {}))
-        replayed = times is not self.progress.timeline[-1]
+        replayed = times is not self.progress.timeline[-1] or times.name == _GAP
         for kind, spent_s in path.seconds.items():
             kind = REPLAY if replayed else kind
             seconds[kind] = seconds.get(kind, 0.0) + spent_s
@@ -108,5 +170,11 @@ class Timeline:
             sum(clock.compute_s for clock in clocks) / nodes,
             sum(clock.disk_s for clock in clocks) / nodes,
             sum(clock.network_s for clock in clocks) / nodes,
-            sum(self._exchange.sent_bytes().values()),
+            self._sent_bytes(),
         )
+
+    def _sent_bytes(self) -> int:
+        return sum(self._exchange.sent_bytes().values())
+
+    def _note_name(self, place: int) -> MessageName:
+        return MessageName("timeline", 0, place, self._site)
