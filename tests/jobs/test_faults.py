@@ -216,7 +216,9 @@ def test_a_cut_off_site_ends_the_job_at_its_deadline(world):
     for site in (HOME, FAR):
         with pytest.raises(Refused, match="deadline of 10 s passed with the job waiting for site"):
             world.wait(status, at=site)
-    assert "waiting for site c." in world.at[HOME].jobs.status(status.job).reason
+    for site, cause in ((HOME, "is unreachable)"), (FAR, "reaches none of a, b")):
+        reason = world.at[site].jobs.status(status.job).reason
+        assert f"waiting for site c (site c {cause}" in reason
     world.unpublished(status)
 
 

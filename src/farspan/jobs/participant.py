@@ -24,7 +24,7 @@ from farspan.jobs.commands import Follow, Promise, Withdraw
 from farspan.jobs.cutting import make_cut
 from farspan.jobs.decisions import deadline_outcome
 from farspan.jobs.history_sync import HistorySync
-from farspan.jobs.holdups import Holdup
+from farspan.jobs.holdups import Holdup, absences
 from farspan.jobs.planning import worth_measuring
 from farspan.jobs.protocol import RECALL, REPORT, Capacity, Outcome, Report, Stage, Timing
 from farspan.jobs.site import RETRY_S, SiteServices
@@ -269,8 +269,8 @@ class Participant:
         while (left_s := (due_us - site.host.steady().us) / 1e6) > -DEADLINE_GRACE_S:
             await asyncio.sleep(min(left_s + DEADLINE_GRACE_S, 5.0))
         await site.await_check()
-        awaited = sorted(site.unreachable() or self.waiting_for())
-        holdups = [] if site.unreachable() else self.holdups()
+        awaited = sorted(self.waiting_for())
+        holdups = absences(site) or self.holdups()
         await site.propose(Withdraw(self._name, deadline_outcome(self._job, awaited, holdups)))
         await site.until(lambda: self._job.outcome)
 

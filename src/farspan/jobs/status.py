@@ -2,6 +2,7 @@
 
 from farspan.jobs.api import Account, Finding, JobState, JobStatus
 from farspan.jobs.decider import Decider
+from farspan.jobs.holdups import absences
 from farspan.jobs.participant import Participant
 from farspan.jobs.protocol import Stage
 from farspan.jobs.site import SiteServices
@@ -86,7 +87,7 @@ def _waiting_for(
         waits = dict.fromkeys(awaited, participant.idle_s())
     away = site.unreachable()
     if away and job.outcome is None:  # whoever else is late waits for those too
-        return {peer: max(waits.values(), default=0.0) for peer in sorted(away)}
+        return {each.subject: max(waits.values(), default=0.0) for each in absences(site)}
     if holdups := _holdups(site, job, participant, decider):  # likewise
         wait_s = max([participant.holdup.age_s(), *waits.values()])
         waits = {each.subject: wait_s for each in holdups}
@@ -96,10 +97,9 @@ def _waiting_for(
 def _holdups(
     site: SiteServices, job: Job, participant: Participant, decider: Decider | None
 ) -> list[Finding]:
-    """While a site is away, what the others last said may be out of date."""
-    if job.outcome or site.unreachable():
+    if job.outcome:
         return []
-    return list(decider.holdups()) if decider else participant.holdups()
+    return absences(site) or (list(decider.holdups()) if decider else participant.holdups())
 
 
 def setbacks(site: SiteServices) -> dict[str, JobStatus | None]:
