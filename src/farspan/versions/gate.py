@@ -106,7 +106,9 @@ def oddities(manifest: Manifest) -> list[str]:
             others = [other for name, other in changes.items() if name != site] or [change]
             stalled = change == 0 and min(others) >= _NOTICEABLE_ROW_CHANGE
             # A young dataset grows fast, but at every site.
-            apart = abs((1 + change) / (1 + max(float(np.median(others)), 0)) - 1)
+            # The site itself breaks a tie, or one odd site of three would make all seem so.
+            usual = float(np.median(others + [change] * (len(others) % 2 == 0)))
+            apart = abs((1 + change) / (1 + max(usual, 0)) - 1)
             if stalled or apart > USUAL_ROW_CHANGE:
                 found.append(_row_words(site, change))
     return found
