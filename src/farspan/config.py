@@ -74,6 +74,7 @@ class SiteEntry(Spec, frozen=True, kw_only=True):
     health_port: Port | None = None  # for probes, without TLS; default: none
     keep_versions: Positive = 3  # of each model
     version_lease_s: Annotated[float, Meta(ge=0)] = 3600.0  # an older one is kept after a read
+    max_model_age_s: Annotated[float, Meta(gt=0)] = 2 * 86_400.0  # from which `status` warns
     # Another site's nodes at the addresses that reach them from here: site -> node -> address.
     routes: dict[Name, dict[Name, Address]] = msgspec.field(default_factory=dict)
 
@@ -107,6 +108,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     limits: Limits
     keep_versions: int
     version_lease_s: float
+    max_model_age_s: float
     failpoints: bool
 
     @property
@@ -179,6 +181,7 @@ class FederationConfig(Spec, frozen=True, kw_only=True):
             limits=home.limits,
             keep_versions=home.keep_versions,
             version_lease_s=home.version_lease_s,
+            max_model_age_s=home.max_model_age_s,
             failpoints=self.failpoints,
         )
 

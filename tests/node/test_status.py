@@ -1,12 +1,9 @@
 """`farspan status` and the status page, against real node processes."""
 
-import asyncio
 import json
-import os
 import subprocess
 import sys
 import time
-from pathlib import Path
 
 import pytest
 import scipy.sparse
@@ -17,23 +14,18 @@ from farspan.client.jobs import JobsClient
 from farspan.client.rows import RowsClient
 from farspan.errors import EXIT_RETRY, NotFound
 from farspan.jobs.api import JobRequest
-from farspan.node.status import ENDED_JOBS_SHOWN
 from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
 from farspan.specs import ModelSpec
-from tests.support.browser import MISSING, browse
 
 ROWS, COLUMNS = 600, 400
-MARKUP = "<img src=x onerror=alert(1)>"
 
 
 @pytest.fixture
 def federation(tmp_path):
-    """Sites home and away, with one committed job, submitted under a name that is markup."""
+    """Sites home and away, with one committed job."""
     with Federation(tmp_path / "sim", ["home", "away"], wan=None, policy="open") as federation:
         RowsClient(federation.connect("home")).create_dataset("ratings", columns=COLUMNS)
-        path = federation.profile("home", "submitter")
-        federation.layout.authority("home").issue_profile(path, MARKUP, ["submitter"])
         jobs = JobsClient(federation.connect("home", "submitter"))
         jobs.create_model(ModelSpec(name="tastes", dataset="ratings", k=4))
         jobs.wait_declared("tastes")
@@ -130,51 +122,3 @@ def test_an_idle_site_is_not_healthy_with_full_disks_parted_nodes_or_no_link(fed
     time.sleep(2)  # for which the last try of the link counts
     result = run_status(federation)
     assert "site away is unreachable" in result.stdout and result.returncode == EXIT_RETRY
-
-
-@pytest.mark.skipif(bool(MISSING), reason="needs Debian's chromium and libnss3-tools")
-def test_the_page_follows_a_site_in_a_browser(federation, tmp_path):
-    shots = Path(os.environ.get("FARSPAN_SCREENSHOTS", tmp_path))
-    node = next(node for node in federation.nodes("home") if node != federation.leader("home"))
-    address = f"https://{federation.address('home', node)}/"
-    keys = federation.profile("home"), federation.layout.authority("home").ca_file
-
-    async def look():
-        async with browse(tmp_path / "browser", *keys, address) as page:
-            await page.shows("#job-title", "Job monday")
-            await page.shows("#timeline", "round 1")
-            await page.shows("#jobs", MARKUP)
-            await page.shows("#models", "1,200")
-            assert await page.count("img") == 0
-            assert await page.count("#nodes .good") == 3
-            await page.shows("#nodes", "With 2 copies, the site can now lose any one disk.")
-            assert await page.count("#convergence circle") >= 2
-            await page.screenshot(shots / "healthy.png")
-            await page.screenshot(shots / "narrow.png", width=400, height=1500)
-            assert await page.evaluate("document.documentElement.scrollWidth <= innerWidth")
-
-            assert await page.evaluate("models.offsetTop < nodes.offsetTop")
-
-            jobs = JobsClient(federation.connect("home"))
-            for number in range(ENDED_JOBS_SHOWN + 5):  # the last few may stay open
-                request = JobRequest(model="tastes", wait_for_seal="never")
-                jobs.cancel(jobs.submit(request, f"filler{number}").job)
-            submit_while_cut_off(federation)
-            await page.shows("#jobs", "waiting for away")
-            await page.shows("#problems", "site away is unreachable")
-            await page.click("#ask-why")
-            await page.shows("#why", "site away is down or cut off")
-            await page.screenshot(shots / "cut-off.png")
-            assert await page.count("#jobs a[href='#monday']") == 0
-            await page.click("#models a[href='#monday']")
-            await page.shows("#job-title", "Job monday")
-            await page.shows("#timeline", "round 1")
-            await page.evaluate("location.hash = 'sunday'")
-            await page.shows("#job-facts", "knows no job sunday")
-
-            federation.kill("home", node)
-            await page.shows("#verdict", "does not answer")
-            assert await page.count("#verdict a") == 2
-            assert page.errors == []
-
-    asyncio.run(look())

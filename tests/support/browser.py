@@ -13,11 +13,17 @@ from contextlib import asynccontextmanager
 from pathlib import Path
 
 import aiohttp
+import pytest
 
+from farspan.sim.federation import Federation
 from farspan.transport.authority import browser_bundle
 from tests.support.site import PATIENCE_S, eventually
 
-MISSING = [tool for tool in ("chromium", "certutil", "pk12util") if not shutil.which(tool)]
+needs_browser = pytest.mark.skipif(
+    not all(map(shutil.which, ("chromium", "certutil", "pk12util")))
+    and not os.environ.get("FARSPAN_NEEDS_BROWSER"),  # set by CI, which must not skip them
+    reason="needs Debian's chromium and libnss3-tools",
+)
 
 
 class Page:
@@ -42,35 +48,60 @@ class Page:
     async def count(self, selector: str) -> int:
         return await self.evaluate(f"document.querySelectorAll({json.dumps(selector)}).length")
 
+    async def texts(self, selector: str) -> list[str]:
+        return await self.evaluate(
+            f"[...document.querySelectorAll({json.dumps(selector)})].map((e) => e.textContent)"
+        )
+
     async def click(self, selector: str) -> None:
         await self.evaluate(f"document.querySelector({json.dumps(selector)}).click()")
 
-    async def shows(self, selector: str, text: str) -> None:
-        """Wait until the element contains the text."""
-        script = f"document.querySelector({json.dumps(selector)})?.textContent"
-        for _ in range(int(10 * PATIENCE_S)):
-            if text in (seen := await self.evaluate(script) or ""):
-                return
-            await asyncio.sleep(0.1)
-        raise AssertionError(f"{selector} shows {seen!r}, without {text!r}; errors: {self.errors}")
+    async def open(self, url: str) -> None:
+        """Nothing of the page before is left on return."""
+        await self.evaluate("window.isLeft = true")
+        await self.send("Page.navigate", url=url)
+        await self.until("!window.isLeft && document.readyState === 'complete'")
 
-    async def screenshot(self, path: Path, width: int = 1280, height: int = 1100) -> None:
+    async def until(self, script: str):
+        """Wait until the script's value is true, and return it."""
+        for _ in range(int(10 * PATIENCE_S)):
+            if value := await self.evaluate(script):
+                return value
+            await asyncio.sleep(0.1)
+        shown = await self.evaluate("document.body.innerText")
+        raise AssertionError(f"never true: {script}\nerrors: {self.errors}\nthe page:\n{shown}")
+
+    async def shows(self, selector: str, text: str) -> str:
+        """Wait until such an element contains the text, and return all of that element's."""
+        return await self.until(
+            f"[...document.querySelectorAll({json.dumps(selector)})].map((e) => e.textContent)"
+            f".find((text) => text.includes({json.dumps(text)}))"
+        )
+
+    async def screenshot(self, name: str, width: int = 1280, height: int = 1300) -> None:
+        """Give the window that size. The picture is kept if $FARSPAN_SCREENSHOTS names a folder."""
         size = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": False}
         await self.send("Emulation.setDeviceMetricsOverride", **size)
-        path.write_bytes(base64.b64decode((await self.send("Page.captureScreenshot"))["data"]))
+        if folder := os.environ.get("FARSPAN_SCREENSHOTS"):
+            picture = (await self.send("Page.captureScreenshot"))["data"]
+            Path(folder, f"{name}.png").write_bytes(base64.b64decode(picture))
 
 
-def _install_keys(home: Path, profile: Path, authority: Path) -> None:
-    """Import the certificate and trust the authority, as an operator would."""
+def _install_keys(home: Path, federation: Federation) -> None:
+    """Import each site's certificate and trust its authority, as an operator would."""
     (store := home / ".pki" / "nssdb").mkdir(parents=True)
-    (bundle := home / "client.p12").write_bytes(browser_bundle(profile, "test"))
-    for command in (
-        ["certutil", "-N", "--empty-password"],
-        ["certutil", "-A", "-n", "site", "-t", "C,,", "-i", authority],
-        ["pk12util", "-i", bundle, "-W", "test"],
-    ):
+    commands, choice = [["certutil", "-N", "--empty-password"]], {}
+    for site in federation.sites:
+        bundle, authority = home / f"{site}.p12", federation.layout.authority(site)
+        authority.issue_profile(profile := home / f"{site}.toml", f"at-{site}", ["submitter"])
+        bundle.write_bytes(browser_bundle(profile, "test"))
+        commands.append(["certutil", "-A", "-n", site, "-t", "C,,", "-i", authority.ca_file])
+        commands.append(["pk12util", "-i", bundle, "-W", "test"])
+        for node in federation.nodes(site):  # this answers the dialog that picks a certificate
+            own = {"setting": {"filters": [{"SUBJECT": {"CN": f"at-{site}"}}]}}
+            choice[f"https://{federation.address(site, node)},*"] = own
+    for command in commands:
         subprocess.run([*command, "-d", f"sql:{store}"], check=True, capture_output=True)
-    choice = {"*,*": {"setting": {"filters": [{}]}}}  # answers the dialog that picks a certificate
     settings = {
         "profile": {"content_settings": {"exceptions": {"auto_select_certificate": choice}}}
     }
@@ -79,11 +110,14 @@ def _install_keys(home: Path, profile: Path, authority: Path) -> None:
 
 
 @asynccontextmanager
-async def browse(home: Path, profile: Path, authority: Path, url: str) -> AsyncIterator[Page]:
-    _install_keys(home, profile, authority)
+async def browse(home: Path, federation: Federation) -> AsyncIterator[Page]:
+    """A blank page, in a browser that may call any site. Its scripts must raise no error."""
+    _install_keys(home, federation)
     flags = [
         "--headless",
-        "--no-sandbox",  # which root cannot have
+        *["--no-sandbox"] * (os.geteuid() == 0),  # root cannot have one
+        "--no-first-run",
+        "--disable-component-update",
         "--disable-gpu",
         "--disable-dev-shm-usage",
         "--disable-background-networking",
@@ -107,8 +141,8 @@ async def browse(home: Path, profile: Path, authority: Path, url: str) -> AsyncI
                 page = Page(socket)
                 await page.send("Runtime.enable")
                 await page.send("Log.enable")
-                await page.send("Page.navigate", url=url)
                 yield page
+                assert page.errors == []
     finally:
         os.killpg(browser.pid, signal.SIGKILL)
         browser.wait()

@@ -189,7 +189,11 @@ def _microseconds(text: str) -> int:
 
 
 def describe_state(status: JobStatus) -> str:
-    if status.state == "waiting" and status.waiting_for:
+    return _describe_stage(status) + ", held back" * bool(status.held_back)
+
+
+def _describe_stage(status: JobStatus) -> str:
+    if (status.state == "waiting" or status.holdups) and status.waiting_for:
         return f"waiting for {', '.join(status.waiting_for)}"
     if status.state == "running" and (progress := status.progress):
         if progress.phase != "round":
@@ -205,7 +209,7 @@ def _causes(status: JobStatus) -> str:
 
 
 def headline(status: JobStatus) -> str:
-    text = f"job {status.job}: {describe_state(status)}{_causes(status)}"
+    text = f"job {status.job}: {_describe_stage(status)}{_causes(status)}"
     if status.reason:
         text += f": {status.reason}"
     if status.state == "committed":

@@ -169,8 +169,9 @@ def report(
     from farspan.client.export import make_output_folder
     from farspan.report.html import render
 
-    opened = _client(profile).model(model, version, cache_bytes=0)
-    page = render(opened, top)
+    client = _client(profile)
+    opened = client.model(model, version, cache_bytes=0)
+    page = render(opened, top, client.versions.history(model))
     with writing_to(out):
         make_output_folder(out.parent)
         out.write_text(page, encoding="utf-8")

@@ -24,7 +24,7 @@ from farspan.node.status_api import (
     SiteStatus,
     Survival,
 )
-from farspan.node.status_problems import find_problems
+from farspan.node.status_problems import find_problems, old_models
 from farspan.node.survey import Survey
 from farspan.node.survival import assess
 from farspan.rows.service import RowService
@@ -114,6 +114,7 @@ class Status:
             for model in status.models
             for warning in self._versions.reads.warnings(model)
         )
+        status.problems.extend(old_models(status, host.config.max_model_age_s))
         return status
 
     def _survival(self, nodes: list[NodeStatus]) -> Survival:

@@ -26,6 +26,20 @@ def find_problems(status: SiteStatus) -> list[Problem]:
     return sorted(problems, key=lambda problem: problem.severity != "critical")
 
 
+def old_models(status: SiteStatus, max_age_s: float) -> Iterator[Problem]:
+    """A scheduler that has stopped leaves no failed job, so only the versions' age shows it."""
+    for name, latest in status.models.items():
+        if latest and (age_s := (status.now_us - latest.cutoff_us) / 1e6) > max_age_s:
+            age = f"{age_s / DAY_S:.0f} days" if age_s >= 2 * DAY_S else f"{age_s / 3600:.1f} hours"
+            yield Problem(
+                "warning",
+                f"model {name}",
+                f"readers get version {latest.version} of model {name}, whose rows are {age} old",
+                "Check that its jobs are submitted, and commit. If it is meant to be this old, "
+                "raise the site's `max_model_age_s`.",
+            )
+
+
 def _of_site(status: SiteStatus) -> Iterator[Problem]:
     healths = [node.health for node in status.nodes if node.health]
     if not any(health.leader for health in healths):

@@ -33,7 +33,7 @@ def cumulative(solution: Solution) -> str:
 def convergence(history: Sequence[float], missed_estimate: float, bound: float) -> str:
     """The estimated share of the best captured variance that each step still missed."""
     best = (history[-1] or 1) / (1 - min(missed_estimate, 0.99))
-    missed = [max(1 - captured / best, 1e-7) for captured in history]
+    missed = [max(1 - captured / best, missed_estimate, 1e-7) for captured in history]
     axes = _line(missed, 0, "round", "variance missed (estimated)")
     missed_axis(axes, missed, bound)
     return _svg(axes)

@@ -1,6 +1,7 @@
 """One version as a single HTML file, which loads nothing and runs no script."""
 
 from base64 import b64encode
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import UTC, datetime
 from html import escape
@@ -11,15 +12,19 @@ from rich.filesize import decimal
 from farspan.client.model import Model
 from farspan.client.scoring import Scored
 from farspan.report import charts
-from farspan.specs import Weighting
-from farspan.versions.api import Manifest
+from farspan.specs import RoundTimes, Weighting
+from farspan.versions import gate
+from farspan.versions.api import Manifest, VersionSummary
 
 _COMPONENTS_SHOWN = 20  # the rest are folded away
 _POLICY = "default-src 'none'; img-src data:; style-src 'unsafe-inline'"
 
 
-def render(model: Model, top: int = 8) -> str:
-    """The report, with the `top` items of each component. Reads the whole version once."""
+def render(model: Model, top: int = 8, history: Sequence[VersionSummary] = ()) -> str:
+    """The report, with the `top` items of each component. Reads the whole version once.
+
+    With the model's `history` at the site, it also says whether readers get this version.
+    """
     manifest, solution = model.manifest, model.manifest.solution
     title = escape(f"{model.name}, version {model.version}")
     variance = {
@@ -54,6 +59,7 @@ def render(model: Model, top: int = 8) -> str:
 <body>
 <h1>{title}</h1>
 <p>{escape(origin)}</p>
+{_standing(manifest, history)}
 {_facts(model)}
 {body}
 </body>
@@ -65,6 +71,18 @@ _SHARES = (
     "What is still to gain, and privacy's cost, are estimated shares of the variance that exact "
     "PCA would capture with as many components. They are not shares of the rows or the items."
 )
+_DRIFT = (
+    "Drift is the largest change of variance along any direction, over the first variance of the "
+    "earlier version. Components that only swap places have large angles, but add little drift."
+)
+_NOISY = (
+    "Each round's figure has privacy's noise in it, so it may rise. Only the last was checked, and "
+    "a round that seems better than the last is drawn level with it."
+)
+_TIMES = (
+    "Each phase's seconds are split by what the job was waiting for, as on the status page. "
+    "Replay is time that was lost to a failure."
+)
 
 
 def _moment(time_us: int) -> str:
@@ -75,6 +93,23 @@ def _weighting(weighting: Weighting) -> str:
     norms = {"none": "", "unit": "unit rows", "clip": f"rows clipped to {weighting.max_norm:g}"}
     steps = (f"{weighting.values} values", "IDF" * weighting.idf, norms[weighting.row_norm])
     return ", ".join(filter(None, steps))
+
+
+def _standing(manifest: Manifest, history: Sequence[VersionSummary]) -> str:
+    """Whether readers get the version, and what an admin should know before they do."""
+    own = next((each for each in history if each.version == manifest.version), None)
+    latest = next((each.version for each in history if each.latest), None)
+    notices = []
+    if own and own.rolled_back:
+        notices.append("An admin has rolled this version back.")
+    elif own and own.held_back:
+        notices.append(f"This version is held back: {'; '.join(own.held_back)}.")
+    told = own.held_back if own and not own.rolled_back else []
+    if odd := [x for x in gate.past_limits(manifest) + gate.oddities(manifest) if x not in told]:
+        notices.append(f"This version is unusual: {'; '.join(odd)}.")
+    served = f"When this report was made, the site's readers got version {latest}."
+    text = "<br>".join(map(escape, notices + [served] * (latest is not None)))
+    return f'<p class="notice">{text}</p>' if notices else text and f"<p>{text}</p>"
 
 
 def _facts(model: Model) -> str:
@@ -124,13 +159,28 @@ def _convergence(manifest: Manifest) -> str:
         figures["Progress by round"] = chart
     if quality.residuals:
         figures["Residuals"] = charts.residuals(manifest.solution)
-    return _figures(figures) if figures else "<p>This job measured no progress or residuals.</p>"
+    if not figures:
+        return "<p>This job measured no progress or residuals.</p>"
+    is_noisy = quality.exposure is not None and len(quality.history) > 1
+    return _figures(figures) + f"<p>{_NOISY}</p>" * is_noisy
 
 
 def _drift(manifest: Manifest) -> str:
-    radians = manifest.solution.drift_radians
-    caption = f"Angles to version {manifest.parent}"
-    return _figures({caption: charts.drift(radians)}) if radians else ""
+    if manifest.parent is None:
+        return ""
+    model, solution = manifest.model, manifest.solution
+    drift = "not measured" if manifest.drift is None else f"{manifest.drift:.3g}"
+    if manifest.drift is None and solution.most_drift:
+        drift += f", at most {solution.most_drift:.3g}"
+    rows = [["Drift", drift, "none" if model.max_drift is None else f"{model.max_drift:g}"]]
+    limit = "none" if model.max_row_change is None else f"{100 * model.max_row_change:g}%"
+    for site, change in sorted(manifest.row_changes.items()):
+        rows.append([escape(f"Rows at site {site}" if site else "Rows"), f"{change:+.1%}", limit])
+    html = _table([f"Since version {manifest.parent}", "Change", "Limit"], rows)
+    html += f"<p>{_DRIFT}</p>"
+    if radians := solution.drift_radians:
+        html += _figures({f"Angles to version {manifest.parent}": charts.drift(radians)})
+    return html
 
 
 def _links(link_bytes: Mapping[str, Mapping[str, int]]) -> str:
@@ -144,17 +194,26 @@ def _links(link_bytes: Mapping[str, Mapping[str, int]]) -> str:
 
 
 def _timeline(manifest: Manifest) -> str:
-    header = ["Phase", "Wall s", "Compute s", "Disk s", "Local network s", "Other sites s", "Sent"]
     parts: list[str] = []
     for site, phases in sorted(manifest.timeline.items()):
-        rows = []
-        for p in phases:
-            times_s = (p.wall_s, p.compute_s, p.disk_s, p.local_network_s, p.links_s)
+        waits = [_waits_s(phase) for phase in phases]
+        groups = sorted({group for waited_s in waits for group in waited_s})
+        header, rows = ["Phase", "Seconds", *map(str.capitalize, groups), "Sent"], []
+        for p, waited_s in zip(phases, waits, strict=True):
+            times_s = (p.wall_s, *(waited_s.get(group, 0) for group in groups))
             rows.append([escape(p.name), *(f"{s:.2f}" for s in times_s), decimal(p.sent_bytes)])
         role = " (coordinator)" if site == manifest.coordinator else ""
         summary = f"{site}{role}: {sum(p.wall_s for p in phases):.1f} s"
         parts.append(_folded(summary, _table(header, rows), unfolded=not parts))
-    return "".join(parts)
+    return f"<p>{_TIMES}</p>{''.join(parts)}" if parts else ""
+
+
+def _waits_s(phase: RoundTimes) -> dict[str, float]:
+    """By group. The keys of a critical path are "GROUP" or "GROUP: detail"."""
+    waits_s = defaultdict[str, float](float)
+    for kind, seconds in phase.critical_path_s.items():
+        waits_s[kind.partition(": ")[0]] += seconds
+    return waits_s
 
 
 def _snapshot(manifest: Manifest) -> str:

@@ -26,12 +26,36 @@ export function el(tag, attributes = {}, ...children) {
   return element;
 }
 
+// Gives `target` the children of `fresh`, but keeps every node that only needs mending.
+function patch(target, fresh) {
+  const [olds, news] = [[...target.childNodes], [...fresh.childNodes]];
+  for (const old of olds.slice(news.length)) old.remove();
+  news.forEach((node, place) => {
+    const old = olds[place];
+    if (!old) target.append(node);
+    else if (!old.cloneNode().isEqualNode(node.cloneNode())) old.replaceWith(node);
+    else patch(old, node);
+  });
+}
+
+// Sets an element's content. Selected text survives, and the focus follows its link to another row.
+export function fill(id, ...children) {
+  const target = document.getElementById(id);
+  const focused = target.contains(document.activeElement) ? document.activeElement : null;
+  patch(target, el("div", {}, ...children));
+  if (focused?.isConnected === false) {
+    [...target.querySelectorAll("a")].find((link) => link.href === focused.href)?.focus({ preventScroll: true });
+  }
+}
+
 export const note = (text) => el("p", { class: "quiet" }, text);
 export const badge = (tone, text) => el("span", { class: `badge ${tone}` }, text);
 
+// A column is left out if no row has a value in it.
 export function table(header, rows, whenEmpty) {
   if (!rows.length) return note(whenEmpty);
-  const line = (tag, cells) => el("tr", {}, cells.map((cell) => el(tag, {}, cell)));
+  const isUsed = header.map((_, column) => rows.some((row) => row[column] != null));
+  const line = (tag, cells) => el("tr", {}, cells.filter((_, column) => isUsed[column]).map((cell) => el(tag, {}, cell)));
   const body = el("tbody", {}, rows.map((row) => line("td", row)));
   return el("table", {}, el("thead", {}, line("th", header)), body);
 }
@@ -73,7 +97,7 @@ function waitsOf(phase) {
 export function timeline(allPhases) {
   if (!allPhases.length) return [note("No round has been timed.")];
   const phases = allPhases.slice(-MAX_PHASES);
-  const [left, right, step] = [90, 125, 22];
+  const [left, right, step] = [105, 125, 22];
   const scale = (WIDTH - left - right) / Math.max(1e-3, ...phases.map((phase) => phase.wall_s));
   const bar = (kind, fromS, seconds, tip) =>
     el("rect", { class: kind, x: left + fromS * scale, y: 2, width: seconds * scale, height: 17 }, el("title", {}, tip));
@@ -102,19 +126,19 @@ export function timeline(allPhases) {
     el("span", { class: `key ${waitClass(group)}` }, group),
     " ",
   ]);
-  return [el("div", {}, keys), chart(phases.length * step, "Time of each round", rows)];
+  const cut = allPhases.length > MAX_PHASES ? note(`The last ${MAX_PHASES} phases. The report has all.`) : "";
+  return [el("div", {}, keys), cut, chart(phases.length * step, "Time of each round", rows)];
 }
 
 // How much each round added to the captured variance, on a log scale.
 export function convergence(history) {
-  const points = history
-    .map((captured, round) => ({ round, gain: (captured - history[round - 1]) / captured }))
-    .filter((point) => Math.abs(point.gain) > 0);
-  if (!points.length) return [note("No gain between rounds has been measured.")];
-  const [left, top, bottom] = [80, 12, 180];
+  const points = history.slice(1).map((captured, i) => ({ round: i + 1, gain: (captured - history[i]) / captured }));
   const powers = points.map((point) => Math.log10(Math.abs(point.gain)));
-  const low = Math.floor(Math.min(...powers));
-  const high = Math.floor(Math.max(...powers)) + 1;
+  const measured = powers.filter(Number.isFinite);
+  if (!measured.length) return [note("No gain between rounds has been measured.")];
+  const [left, top, bottom] = [80, 12, 180];
+  const low = Math.floor(Math.min(...measured));
+  const high = Math.floor(Math.max(...measured)) + 1;
   const y = (power) => bottom - ((power - low) / (high - low)) * (bottom - top);
   const x = (round) => left + ((round - 0.5) / (history.length - 1)) * (WIDTH - left);
   const marks = [];
@@ -128,10 +152,12 @@ export function convergence(history) {
   for (let round = 1; round < history.length; round += Math.ceil(history.length / 16)) {
     marks.push(el("text", { x: x(round), y: bottom + 16, "text-anchor": "middle" }, round));
   }
-  const places = points.map((point, i) => [x(point.round), y(powers[i])]);
-  const dots = places.map(([cx, cy], i) =>
-    el("circle", { cx, cy, r: 4, class: points[i].gain > 0 ? "busy" : "warning" }, el("title", {}, percent(points[i].gain))),
-  );
+  const places = points.map((point, i) => [x(point.round), y(Number.isFinite(powers[i]) ? powers[i] : low)]);
+  const dots = points.map(({ round, gain }, i) => {
+    const [cx, cy] = places[i];
+    const tip = el("title", {}, `round ${round}: ${percent(gain)}`);
+    return el("circle", { cx, cy, r: 4, class: gain < 0 ? "warning" : "busy" }, tip);
+  });
   const line = el("g", { class: "busy" }, el("polyline", { points: places.join(" ") }), dots);
   const caption = el("span", { class: "key busy" }, "gain in captured variance, by round");
   const losses = points.some((point) => point.gain < 0) ? el("span", { class: "key warning" }, "loss") : "";

@@ -1,11 +1,14 @@
 // Polls this node's status and draws it. The address's fragment names the job that is shown.
 
-import { badge, bytes, convergence, duration, el, note, percent, table, timeline } from "./draw.js";
+import { badge, bytes, convergence, duration, el, fill, note, percent, table, timeline } from "./draw.js";
 
 const POLL_MS = 2000;
 const TIMEOUT_MS = 10000;
+const ANSWER_MS = 60000;
+const NODE_STATES = ["up", "draining", "not ready", "down"];
 const LINKS_WITHIN_S = 10;
 const NOT_MEASURED = "not measured";
+const NOISY = "Each round's figure has privacy's noise in it, so small gains and losses mean nothing.";
 const TONES = {
   up: "good",
   committed: "good",
@@ -20,22 +23,18 @@ const TONES = {
 };
 
 let status = null;
+let polledMs = 0; // when `status` was asked for
+let answer = null; // to "Ask every site", while it is shown
 let shownJob = null;
 let opened = { job: null, manifest: null };
 
 const byId = (id) => document.getElementById(id);
 const toned = (state, text = state) => badge(TONES[state] ?? "idle", text);
 const ago = (timeUs) => `${duration(Math.max(0, status.now_us - timeUs) / 1e6)} ago`;
+const clock = (timeUs) => `${new Date(timeUs / 1000).toISOString().slice(11, 19)} UTC`;
+const coded = (text) => text.split("`").map((part, i) => (i % 2 ? el("code", {}, part) : part));
 const jobLink = (name, text = name) => el("a", { href: `#${name}` }, text);
 const ended = (job) => ["committed", "refused", "cancelled", "failed", "deleted"].includes(job.state);
-
-// Leaves an unchanged part alone, so that selected text and focus survive a poll.
-function fill(id, ...children) {
-  const target = byId(id);
-  const fresh = target.cloneNode();
-  fresh.append(...children.flat());
-  if (!fresh.isEqualNode(target)) target.replaceChildren(...fresh.childNodes);
-}
 
 async function get(segments, query = {}) {
   const path = `/v1/${segments.map(encodeURIComponent).join("/")}?${new URLSearchParams(query)}`;
@@ -46,7 +45,6 @@ async function get(segments, query = {}) {
 }
 
 function problemCard({ severity = "warning", cause, advice }) {
-  const coded = (text) => text.split("`").map((part, i) => (i % 2 ? el("code", {}, part) : part));
   return el("div", { class: `problem ${severity}` }, el("strong", {}, coded(cause)), el("p", {}, coded(advice)));
 }
 
@@ -57,8 +55,7 @@ function drawHeader() {
   document.title = `${status.site}: ${verdict} · farspan`;
   fill("title", `Site ${status.site}`);
   fill("verdict", badge(gravest?.severity ?? "good", verdict));
-  const time = new Date(status.now_us / 1000).toISOString().slice(11, 19);
-  fill("source", `seen from node ${status.node} at ${time} UTC`);
+  fill("source", `seen from node ${status.node} at ${clock(status.now_us)}`);
   fill("problems", status.problems.map(problemCard));
 }
 
@@ -75,7 +72,7 @@ function drawNodes() {
     node.zone,
   ]);
   const header = ["node", "state", "role", "address", "threads", "device", "free disk", "up for", "zone"];
-  fill("nodes", table(header, rows), note(margin(status.survival)));
+  fill("nodes", note(margin(status.survival)), table(header, rows));
 }
 
 function margin({ copies, now, limits }) {
@@ -91,7 +88,7 @@ function drawLinks() {
     site,
     state(link),
     link.gateway,
-    duration(link.round_trip_s),
+    link.reachable === false ? null : duration(link.round_trip_s),
     link.bytes_per_s && `${(link.bytes_per_s / 125e3).toFixed(0)} Mbit/s`,
     duration(link.clock_offset_s),
   ]);
@@ -99,14 +96,20 @@ function drawLinks() {
   fill("links", table(header, rows, "This is the only site."));
 }
 
+const isWaiting = (job) => job.state === "waiting" || job.holdups.length > 0;
+
 function jobState(job) {
+  if (job.held_back.length) return "held back";
   const awaited = Object.keys(job.waiting_for).join(", ");
   if (job.progress?.resumed > 2 && !ended(job)) return `stalled in ${job.progress.phase}`;
-  if (job.state === "waiting" && awaited) return `waiting for ${awaited}`;
+  if (isWaiting(job) && awaited) return `waiting for ${awaited}`;
   if (job.state !== "running" || !job.progress) return job.state;
   const { phase, round, rounds_estimate: estimate } = job.progress;
-  return round ? `round ${round} of about ${estimate}` : phase;
+  return phase === "round" ? `round ${round} of about ${estimate}` : phase;
 }
+
+const jobBadge = (job) =>
+  job.held_back.length || isWaiting(job) ? badge("warning", jobState(job)) : toned(job.state, jobState(job));
 
 function drawJobs(selected) {
   const rows = status.jobs.map((job) => {
@@ -117,7 +120,7 @@ function drawJobs(selected) {
       el("a", { href: `#${job.job}`, "aria-current": current }, job.job),
       job.request.model,
       job.version,
-      toned(job.state, jobState(job)),
+      jobBadge(job),
       `${ago(job.submitted_us)} by ${job.submitter}`,
       duration(job.seconds),
       [el("meter", { value: spent, max: job.cap_bytes }), `${bytes(spent)} ${whose}`],
@@ -133,7 +136,7 @@ const setback = (job) =>
 
 const figure = (value) => value.toLocaleString("en", { maximumSignificantDigits: 3 });
 const guarantee = (total) =>
-  total && `${figure(total.epsilon)} at delta ${total.delta}${total.complete ? "" : ", without earlier releases' jobs"}`;
+  total && `${figure(total.epsilon)} at delta ${total.delta}${total.complete ? "" : ", without jobs that have no such figure"}`;
 
 function budget(standing) {
   if (!standing) return ["none: policy open", null, null];
@@ -164,7 +167,7 @@ function drawStores() {
     latest && (percent(latest.missed_estimate) ?? NOT_MEASURED),
     boundedRows(status.bounded[name]),
     latest?.copies,
-    name in status.setbacks ? setback(status.setbacks[name]) : "",
+    name in status.setbacks ? setback(status.setbacks[name]) : null,
   ]);
   const modelHeader = ["model", "version", "snapshot", "rows", "misses about", "row bound, at this site", "copies", ""];
   fill("models", table(modelHeader, models, "No model yet."));
@@ -218,54 +221,89 @@ function accuracyFacts({ solution: { quality, privacy }, settings, model, total_
 }
 
 async function drawDetail(job) {
-  if (job?.job !== shownJob || !job || ended(job)) fill("why");
+  if (job?.job !== shownJob || !job || job.unknown || ended(job)) showAnswer([]);
+  else dropOldAnswer(job);
   shownJob = job?.job ?? null;
   const manifest = job && (await manifestOf(job));
   if ((job?.job ?? null) !== shownJob) return;
   byId("detail").hidden = !job;
   if (!job) return;
   fill("job-title", `Job ${job.job}`);
-  byId("charts").hidden = Boolean(job.unknown);
+  const phases = manifest?.timeline[status.site] ?? job.progress?.timeline ?? [];
+  byId("charts").hidden = !manifest && !phases.length;
   byId("ask-why").hidden = Boolean(job.unknown) || ended(job);
   if (job.unknown) return fill("job-facts", note(job.unknown));
   const quality = manifest?.solution.quality ?? job.progress;
   const waits = Object.keys(job.waiting_for).length ? job.waiting_for : (job.progress?.waiting_on_nodes ?? {});
   const facts = {
-    state: toned(job.state, jobState(job)),
+    state: jobBadge(job),
+    "held back because": job.held_back.join("; "),
     model: `${job.request.model}, version ${job.version}`,
     submitted: ago(job.submitted_us),
     home: job.home,
     coordinator: job.plan?.coordinator,
     rounds: manifest?.solution.rounds,
+    drift: manifest?.drift == null ? null : figure(manifest.drift),
     ...(manifest ? accuracyFacts(manifest) : { "variance missed so far": percent(quality?.missed_estimate) }),
     "waiting on": Object.entries(waits).map(([who, s]) => `${who} (${duration(s)})`).join(", "),
     cause: job.holdups.map((each) => each.cause).join("; "),
     "deadline in": ended(job) ? null : duration((job.deadline_us - status.now_us) / 1e6),
     reason: job.reason,
   };
+  const shown = (value) => (typeof value === "string" ? coded(value) : value);
   const known = Object.entries(facts).filter(([, value]) => value != null && value !== "");
-  fill("job-facts", known.map(([name, value]) => el("div", {}, el("dt", {}, name), el("dd", {}, value))));
-  fill("timeline", timeline(manifest?.timeline[status.site] ?? job.progress?.timeline ?? []));
-  fill("convergence", convergence(quality?.history ?? []));
+  fill("job-facts", known.map(([name, value]) => el("div", {}, el("dt", {}, name), el("dd", {}, shown(value)))));
+  fill("timeline", timeline(phases));
+  const isNoisy = manifest ? quality.exposure != null : status.datasets.some((dataset) => dataset.exposure);
+  fill("convergence", convergence(quality?.history ?? []), isNoisy && quality?.history.length > 1 ? note(NOISY) : "");
+}
+
+// What is wrong, as far as this site knows without asking the others.
+const troubles = (job) => [
+  ...Object.keys(job.waiting_for).map((site) => `waiting for ${site}`),
+  ...job.holdups.map(({ kind, subject }) => `${kind} at ${subject}`),
+  ...status.problems.map(({ subject }) => subject),
+];
+
+// An answer goes once one of its troubles is over. Other sites' may end unseen, so it also expires.
+function dropOldAnswer(job) {
+  if (!answer || polledMs < answer.cameMs) return;
+  const left = troubles(job);
+  if (polledMs < answer.cameMs + ANSWER_MS && answer.troubles.every((each) => left.includes(each))) return;
+  showAnswer(note(`The answer of ${answer.time} is out of date. Ask again.`));
+}
+
+function showAnswer(parts, about = null) {
+  answer = about;
+  fill("why", parts);
 }
 
 // Only on request: the questions cross the links, and count against the job's byte cap.
 async function askWhy() {
   const job = shownJob;
-  fill("why", note("Asking…"));
-  let parts;
-  try {
-    const why = await get(["jobs", job, "why"]);
-    const left = why.seconds_left == null ? "" : ` About ${duration(why.seconds_left)} left.`;
-    parts = [
-      ...(why.findings.length ? why.findings.map(problemCard) : [note("Nothing holds it up.")]),
-      table(["site", "doing"], Object.entries(why.stages), "No site answered."),
-      note(`The sites that answered have sent ${bytes(why.spent_bytes)}.${left}`),
-    ];
-  } catch (error) {
-    parts = [note(error.message)];
-  }
-  if (job === shownJob) fill("why", parts);
+  showAnswer(note("Asking…"));
+  const why = await get(["jobs", job, "why"]).catch((error) => error);
+  if (job !== shownJob) return;
+  if (why instanceof Error) return showAnswer(note(`No answer at ${clock(status.now_us)}: ${why.message}`));
+  const time = clock(why.status.deadline_us - why.deadline_in_s * 1e6);
+  const left = why.seconds_left == null ? "" : ` About ${duration(why.seconds_left)} left.`;
+  const parts = [
+    note(`As of ${time}. The sites that answered had sent ${bytes(why.spent_bytes)}.${left}`),
+    ...(why.findings.length ? why.findings.map(problemCard) : [note("Nothing holds it up.")]),
+    table(["site", "doing"], Object.entries(why.stages), "No site answered."),
+  ];
+  showAnswer(parts, { time, cameMs: performance.now(), troubles: troubles(why.status) });
+}
+
+// Links to the site's other nodes, with those that were up first.
+function otherNodes() {
+  const others = (status?.nodes ?? []).filter((node) => node.node !== status.node);
+  const stateOf = (node) => (node.health ? node.state : "down");
+  return NODE_STATES.flatMap((state) =>
+    others
+      .filter((node) => stateOf(node) === state)
+      .map((node) => el("a", { href: `https://${node.address}/` }, node.node + (state === "up" ? "" : ` (was ${state})`))),
+  );
 }
 
 async function draw() {
@@ -283,12 +321,13 @@ async function draw() {
 
 async function poll() {
   try {
+    const askedMs = performance.now();
     status = await get(["status"], { links_within_s: LINKS_WITHIN_S });
+    polledMs = askedMs;
     document.body.classList.remove("stale");
-    await draw();
+    await draw().catch(reportError);
   } catch (error) {
-    const others = (status?.nodes ?? []).filter((node) => node.node !== status.node);
-    const links = others.flatMap((node) => [" ", el("a", { href: `https://${node.address}/` }, node.node)]);
+    const links = otherNodes().flatMap((link, place) => [place ? ", " : " ", link]);
     document.body.classList.add("stale");
     document.title = "no answer · farspan";
     fill("verdict", badge("critical", `This node does not answer (${error.message}).`), links.length ? " Try" : "", links);
