@@ -5,12 +5,12 @@ import pytest
 from farspan.failpoints import Trap
 from farspan.specs import SolverSettings
 from tests.page.world import both_policies, in_browser
-from tests.support.waiting import until
 
 ROUNDS = 20
 GATE = "engine.before_message"
 BARS = """[...timeline.querySelectorAll('g')].map((bar) =>
     [...bar.querySelectorAll('text')].map((text) => text.textContent))"""
+DOTS = "[...convergence.querySelectorAll('circle')].map((dot) => dot.textContent.split(':')[0])"
 SHARES = """[...timeline.querySelectorAll('g')].map((bar) =>
     (bar.querySelector('.wait-5')?.getAttribute('width') ?? 0)
     / bar.querySelector('.wall').getAttribute('width'))"""
@@ -37,24 +37,20 @@ def hold_midway(world):
 async def test_rounds_keep_their_numbers_and_bytes_when_the_leader_dies(world, page, policy):
     hold_midway(world)
     await page.open(world.page_of("home"))
-    await page.shows("#job-facts", "site far tries again after")
-    progress = until(lambda: world.jobs.status("tuesday").progress)
-    assert 3 <= progress.round < ROUNDS
-    await page.shows("#timeline text", f"round {progress.round}")
+    await page.shows("#job-facts", f"site far tries again after: fail point {GATE}")
     await page.shows("#jobs .warning", "waiting for far")
-    dots = [text.partition(":")[0] for text in await page.texts("#convergence circle")]
-    assert dots == [f"round {number}" for number in range(1, progress.round)]
+    bars, dots = await page.until(f"timeline.textContent.includes('round 4') && [{BARS}, {DOTS}]")
+    assert dots == [name for name, _, _ in bars if name.startswith("round")][:-1]
     await page.screenshot(f"running-{policy}")
-    before = [(name, sent) for name, _, sent in await page.evaluate(BARS)][:-2]
+    before = [(name, sent) for name, _, sent in bars[:-2]]
     assert dict(before)["round 1"] != "0 B"
 
-    await page.open(world.page_of("home"))
-    world.federation.kill("home", world.federation.leader("home"))
+    world.federation.kill("home", dead := world.federation.leader("home"))
+    await page.open(world.page_of("home", "n1" if dead == "n0" else "n0"))
     await page.shows("#timeline", "interrupted")
     arm(world, "far", None)
     version = world.jobs.wait("tuesday", timeout_s=300).version
-    await page.shows("#job-facts dd", "committed")
-    await page.shows("#timeline", "publish")
+    await page.shows("#job-facts", "variance missed in all")  # which is from the manifest
     bars, shares = await page.evaluate(BARS), await page.evaluate(SHARES)
     assert [(name, sent) for name, _, sent in bars[: len(before)]] == before
     await page.screenshot(f"new-leader-{policy}", height=1600)

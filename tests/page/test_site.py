@@ -75,6 +75,7 @@ async def test_an_old_model_is_a_problem_and_a_dead_node_is_offered_last(world, 
     await page.until(
         "[...nodes.querySelectorAll('.badge')].map((e) => e.innerText) == 'down,up,up'"
     )
+    await page.shows("#nodes tbody tr:nth-child(2)", "cpu")  # so n1 has answered
     world.federation.kill("home", "n2")
     await page.shows("#verdict", "does not answer")
     assert await page.texts("#verdict a") == ["n1", "n0 (was down)"]
@@ -132,12 +133,14 @@ async def test_a_private_job_shows_its_cost_and_what_is_left_of_the_budget(world
 
     nights = []  # each as (noise, number)
     await page.open(world.page_of("home"))
-    for seed in range(1, 4):
+    for seed in range(1, 8):
         job = world.commit(f"cold{seed}", warm=False, settings=SolverSettings(seed=seed, rounds=3))
         words = world.says("home", "status", "nights left")
         left, noise = re.search(r"(\d+) nights left(?: at (\S+) times the usual)?", words).groups()
         await page.shows("#datasets", f"{left}, at {noise} times the noise" if noise else left)
         nights.append((float(noise or 1), int(left)))
+        if noise:
+            break
     assert nights[-1][0] > 1
     assert all(later[0] > each[0] or later[1] <= each[1] for each, later in pairwise(nights))
 

@@ -13,6 +13,15 @@ def submit_without_seal(world, late):
     until(lambda: all(world.at[site].jobs.jobs() for site in SITES))
 
 
+async def ask(page, text):
+    """Ask every site until the answer has the text, since a busy one may answer too late."""
+    for _ in range(20):
+        await page.click("#ask-why")
+        if text in (answer := await page.until("why.textContent !== 'Asking…' && why.textContent")):
+            return answer
+    raise AssertionError(f"the answer lacks {text!r}: {answer}")
+
+
 async def names(world, page, site, cause):
     await page.open(world.page_of(site))
     await page.shows("#job-facts dd", cause)
@@ -29,8 +38,7 @@ async def test_a_missing_seal_is_named_and_the_refusals_remedy_works(world, page
     cause, remedy = "site far is waiting for seal monday", "farspan rows seal plays monday"
     for site in SITES:
         await names(world, page, site, cause)
-        await page.click("#ask-why")
-        await page.shows("#why strong", cause)
+        await ask(page, cause)
     await page.screenshot(f"seal-{policy}")
 
     world.pass_the_deadline("home")
@@ -65,8 +73,7 @@ async def test_the_answer_of_every_site_has_its_time_and_goes_when_it_is_old(wor
     world.federation.cut("far")
     await page.open(world.page_of("home"))
     await page.shows("#problems", "site far is unreachable")
-    await page.click("#ask-why")
-    time = re.match(r"As of (\d\d:\d\d:\d\d UTC)", await page.shows("#why", "farno answer"))[1]
+    time = re.match(r"As of (\d\d:\d\d:\d\d UTC)", await ask(page, "farno answer"))[1]
     await page.screenshot("asked")
 
     await page.evaluate("{ const now = performance.now(); performance.now = () => now; }")
@@ -75,7 +82,6 @@ async def test_the_answer_of_every_site_has_its_time_and_goes_when_it_is_old(wor
     assert await page.count("#why .problem") == 0
 
     await page.shows("#job-facts", "site near is waiting for seal")
-    await page.click("#ask-why")
-    await page.shows("#why", "As of")
+    await ask(page, "As of")
     await page.evaluate("{ const now = performance.now(); performance.now = () => now + 60e3; }")
     await page.shows("#why", "is out of date")

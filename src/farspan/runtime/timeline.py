@@ -137,7 +137,7 @@ class Timeline:
         times.compute_s += compute_s
         times.disk_s += disk_s
         times.local_network_s += network_s
-        times.sent_bytes += int(sent)
+        self.progress.timeline[-1].sent_bytes += int(sent)  # a replayed phase has sent its own
         if self._exchange.waiting_for():
             times.links_s += max(0, wall_s - compute_s)
         self.progress.waiting_on_nodes = self._waiting_on()

@@ -244,7 +244,7 @@ async function drawDetail(job) {
     coordinator: job.plan?.coordinator,
     rounds: manifest?.solution.rounds,
     drift: manifest?.drift == null ? null : figure(manifest.drift),
-    ...(manifest ? accuracyFacts(manifest) : { "variance missed so far": percent(quality?.missed_estimate) }),
+    ...(manifest ? accuracyFacts(manifest) : { "still to gain by more rounds": percent(quality?.missed_estimate) }),
     "waiting on": Object.entries(waits).map(([who, s]) => `${who} (${duration(s)})`).join(", "),
     cause: job.holdups.map((each) => each.cause).join("; "),
     "deadline in": ended(job) ? null : duration((job.deadline_us - status.now_us) / 1e6),
