@@ -2,9 +2,10 @@
 
 import pytest
 
+from farspan.accountant import FIRST_SHARE
 from farspan.exposure.api import Spending
 from farspan.exposure.books import NO_DAY
-from farspan.exposure.unfinished import FIRST_SHARE, Receipt, most_spent
+from farspan.exposure.unfinished import Receipt, most_spent
 from farspan.jobs.api import Resume
 from farspan.specs import Allowance
 from tests.jobs.stage import SITES, on_stage

@@ -14,11 +14,11 @@ import numpy as np
 import pytest
 import scipy.sparse as sp
 
+from farspan.accountant import FIRST_SHARE
 from farspan.algorithm import privacy, snapshot
 from farspan.algorithm.privacy.release import Outlet
 from farspan.codec.exact import pack
 from farspan.dataflow.messages import pooled
-from farspan.exposure.unfinished import FIRST_SHARE
 from farspan.kernels.runs import suits
 from farspan.sim.inprocess import fit
 from farspan.specs import COLD_ALLOWANCE, Allowance, Weighting

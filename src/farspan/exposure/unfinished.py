@@ -8,13 +8,9 @@ from collections.abc import Iterable
 
 from msgspec import Struct
 
+from farspan.accountant import FIRST_BREADTH, FIRST_SHARE
 from farspan.exposure.api import Spending
 from farspan.specs import Allowance
-
-# A job's first release takes at most this share of its usual exposure, and a whole row's mu squared
-# is at most this many times that. A site can send the second only once all have paid for the first.
-FIRST_SHARE = 0.1
-FIRST_BREADTH = 32
 
 
 class Receipt(Struct, frozen=True, array_like=True):

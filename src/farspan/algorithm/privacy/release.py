@@ -14,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import msgpack, structs
 
+from farspan.accountant import FIRST_BREADTH
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.privacy.bounded import Sum
 from farspan.arrays import Array
@@ -23,7 +24,6 @@ from farspan.dataflow.blocks import Block, Deferred
 from farspan.dataflow.messages import Message, Split, consult, exchange, pooled
 from farspan.dataflow.site import Site
 from farspan.errors import Refused
-from farspan.exposure.unfinished import FIRST_BREADTH
 from farspan.kernels.gaussian import normal
 from farspan.keystream import KEY_BYTES, Key, Label
 from farspan.sums.masked import Masks, public_key, unmasked
