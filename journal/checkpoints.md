@@ -28,6 +28,19 @@ columns of scores against the usual 248. They now wait for the checkpoint.
 `tests/algorithm/test_checkpoints.py` loses a node late in 27 rounds. The site multiplies under two
 passes' worth of shards more, and a site that loses every cache holds no more scores than usual.
 
+## The coordinator's state
+
+A new leader of the coordinator's site made every earlier decision again, since each follows from the one before. In round 33 of a job with k = 100,
+that was 5.3 s of a replay of 6.3 s, and it grew with each round.
+
+| option | verdict |
+| --- | --- |
+| A standby node makes each decision too. | Not built. Its state would have to outlast attempts, which only arrays and messages do. |
+| Store the state in every round. | Not built. Between restarts it has four matrices of 1,024 x 1,024 or more, 32 MB a round. |
+| **Store it as a message at each restart,** when the basis is two blocks deep. | Chosen. At most the rounds since then are decided again, here seven. |
+
+The first leader also goes on from the stored bytes, so both see arrays in the same order in memory. A test shows that the bits are those of a job without such checkpoints.
+
 ## Rounds that grow dearer
 
 The flat job of [flat spectra](flat-spectra.md) spent 48 of 116 s on forecasts, in one process and 8 rounds.

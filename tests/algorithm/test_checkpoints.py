@@ -5,6 +5,7 @@ from functools import cache
 
 import pytest
 
+from farspan.algorithm.coordinator import Coordinator
 from farspan.algorithm.forward import Forward
 from farspan.algorithm.job import Job
 from farspan.inputs.generate import Recipe, matrix
@@ -58,6 +59,8 @@ def run(*lost):
     storm, calls, scores = LateLoss(lost, lost and 0.93 * run()[0].steps), [], Forward.scores
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(Forward, "scores", lambda *args: calls.extend(args[1]) or scores(*args))
+        storm.decided, decide = [], Coordinator.decide
+        patch.setattr(Coordinator, "decide", lambda *args: storm.decided.append(1) or decide(*args))
         solutions = storm.run(jobs, sources)
     assert not storm.crashes
     return storm, solutions, len(calls)
@@ -67,6 +70,19 @@ def test_a_lost_node_costs_the_site_less_than_two_forward_passes():
     (_, expected, usual), (_, solutions, calls) = run(), run(NODES[1])
     assert solutions == expected
     assert calls - usual < 2 * usual / len(SITES) / ROUNDS
+
+
+def test_a_new_leader_repeats_only_the_decisions_since_the_last_restart():
+    (calm, expected, _), (storm, solutions, _) = run(), run(NODES[0])
+    assert solutions == expected
+    assert len(calm.decided) == ROUNDS + 1
+    assert len(storm.decided) <= len(calm.decided) + 8
+
+
+def test_a_coordinator_s_checkpoint_lacks_nothing(monkeypatch):
+    expected = run()[1]
+    monkeypatch.setattr("farspan.algorithm.decision.Resumable", ())  # so one decides all rounds
+    assert run.__wrapped__()[1] == expected
 
 
 def test_a_site_that_lost_every_cache_resumes_in_the_usual_memory():

@@ -1,4 +1,6 @@
+import math
 from collections import Counter
+from itertools import combinations
 
 from farspan.runtime.placement import paces, place, spare_gateway
 from farspan.sitelog.api import Slowness
@@ -17,6 +19,14 @@ def test_only_the_work_of_a_dead_or_slow_node_moves():
         now = place(range(64), THREADS, pace)
         assert now.count("a") == left
         assert all(old in (new, "a") for old, new in zip(usual, now, strict=True))
+
+
+def test_the_busiest_of_the_nodes_that_are_left_has_no_more_than_it_must():
+    threads = dict.fromkeys("abcdef", 1)
+    for units in (8, 16, 32):
+        for up in [*combinations(threads, 4), *combinations(threads, 5)]:
+            loads = Counter(place(range(units), threads, dict.fromkeys(up, 1.0)))
+            assert max(loads.values()) == math.ceil(units / len(up))
 
 
 def test_a_slow_node_takes_part_only_if_it_adds_much_or_must():

@@ -9,8 +9,9 @@ from farspan.algorithm.layout import Layout
 from farspan.algorithm.ritz import Gram, Span, Spectrum
 from farspan.algorithm.search import Search
 from farspan.arrays import Array, reciprocal
-from farspan.codec.exact import pack
+from farspan.codec.exact import pack, unpack
 from farspan.codec.matrices import Rounded, rounded
+from farspan.dataflow.messages import MAX_UNPACKED_BYTES
 from farspan.errors import Refused
 
 MOST_ROUNDS = 60
@@ -124,6 +125,25 @@ class Coordinator:
             rung=rung,
             rough=rounding.rough(rung, allowed[wanted]),
         )
+
+    def checkpoint(self) -> list[bytes]:
+        """All that later rounds need, right after a decision to restart."""
+        flags = np.array([self._precise, self._exact])
+        own = flags, self._scouting, self._mix, self._told, self._known
+        parts = own, self._scatter, self._overlap, self._search.state(), *self._history
+        return [pack(*arrays) for arrays in parts]
+
+    def resumed(self, checkpoint: list[bytes]) -> "Coordinator":
+        """Another coordinator of this job, which goes on from there."""
+        parts = (unpack(part, MAX_UNPACKED_BYTES) for part in checkpoint)
+        own, scatter, overlap, search, *history = parts
+        other = type(self)(self._layout, self._columns, self._room)
+        flags, other._scouting, other._mix, other._told, other._known = own
+        other._precise, other._exact = flags.tolist()
+        other._scatter, other._overlap = Gram(*scatter), Gram(*overlap)
+        other._search.resume(*search)
+        other._history = [Spectrum(*arrays) for arrays in history]
+        return other
 
     def _best(self) -> tuple[Array, Array]:
         """The top m Ritz pairs, then the scouts'.

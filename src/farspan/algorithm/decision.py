@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from functools import lru_cache, partial
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, runtime_checkable
 
 import numpy as np
 from msgspec import Struct, msgpack
@@ -16,6 +16,7 @@ from farspan.codec.matrices import FULL_BITS, Rounded, forms, rounded_gram
 from farspan.concurrency import both
 from farspan.dataflow.blocks import Deferred, gram_rows, parts_of
 from farspan.dataflow.messages import Channel, Message, arrays_of, consult
+from farspan.dataflow.site import Address
 from farspan.errors import BadInput
 from farspan.kernels.jit import frozen
 from farspan.sums.strip_gram import StripGram
@@ -68,13 +69,24 @@ class Decider(Protocol):
         """Take in a round's sums."""
 
 
+@runtime_checkable
+class Resumable(Protocol):
+    """A decider whose state is small whenever it has just decided to restart."""
+
+    def checkpoint(self) -> list[bytes]:
+        """That state."""
+
+    def resumed(self, checkpoint: list[bytes]) -> Decider:
+        """Another decider, which goes on from there."""
+
+
 class Consultations:
     """A site's exchanges with the coordinator, one for each round."""
 
     def __init__(self, rows: Rows, decider: Decider) -> None:
         self._rows = rows
         self._decider = decider
-        self._asked: list[tuple[Channel, Callable[[list[Message]], Decision]]] = []
+        self._asked: list[tuple[Channel, Callable[[Decider, list[Message]], Decision]]] = []
         self._measurers = rows.split
         if rows.layout.columns < _SHARED_OVERLAP_COLUMNS:
             self._measurers = rows.split._replace(owners=[rows.coordinator] * rows.layout.strips)
@@ -103,14 +115,14 @@ class Consultations:
         async def send() -> bytes:
             return await site.compute(encode, *await both(scatter(), overlap.own()))
 
-        def decide(messages: list[Message]) -> Decision:
+        def decide(decider: Decider, messages: list[Message]) -> Decision:
             sites = [message.arrays(*forms(*shape), *overlap.forms) for message in messages]
             scatter_rows = sum((Rounded(*own[:3]).value() for own in sites), np.zeros(shape))
             overlap_rows = overlap.add_up([own[3:] for own in sites])
-            return self._decider.decide(scatter_rows, overlap_rows)
+            return decider.decide(scatter_rows, overlap_rows)
 
         async def answer(_: list[Message]) -> bytes:
-            return await self._decision(round)
+            return (await self._decided(round))[0]
 
         scores = [block.scores for block in old], [block.scores for block in new]
         scatter = rows.gram(f"scatter {round}", *scores, precise)
@@ -123,16 +135,37 @@ class Consultations:
         with (await answers.read(0)).decoding() as payload:
             return _checked(msgpack.decode(payload, type=Decision), shape[1] - PROBES)
 
-    async def _decision(self, round: int) -> bytes:
-        """The decider takes each round once and in order, whichever lost answers are made again."""
+    async def _decided(self, round: int) -> tuple[bytes, Decider]:
+        """A round's decision, and the decider for the next.
+
+        Each round is decided once, whichever lost answers are made again.
+        """
         site, (grams, decide) = self._rows.site, self._asked[round]
 
-        async def make() -> bytes:
-            if round:
-                await self._decision(round - 1)
-            return msgpack.encode(await site.compute(decide, await grams.from_all(0)))
+        async def make() -> tuple[bytes, Decider]:
+            decider = await self._decider_after(round - 1) if round else self._decider
+            decision = await site.compute(decide, decider, await grams.from_all(0))
+            if decision.restart and isinstance(decider, Resumable):
+                checkpoint = await site.compute(decider.checkpoint)
+                await site.store(self._checkpoint_of(round), msgpack.encode(checkpoint))
+                # As a new leader would, since the order of an array in memory can change bits.
+                decider = await site.compute(decider.resumed, checkpoint)
+            return msgpack.encode(decision), decider
 
         return await site.shared.run(f"decision {round}", make)
+
+    async def _decider_after(self, round: int) -> Decider:
+        """So that a new leader repeats only the decisions since the last restart."""
+        site, address = self._rows.site, self._checkpoint_of(round)
+        if not (isinstance(self._decider, Resumable) and await site.has(address)):
+            return (await self._decided(round))[1]
+        site.offer(address, ())  # if it is lost just now, the read fails and does not wait
+        checkpoint = msgpack.decode((await site.read(address)).tobytes(), type=list[bytes])
+        return await site.compute(self._decider.resumed, checkpoint)
+
+    def _checkpoint_of(self, round: int) -> Address:
+        """A message that never leaves the site."""
+        return Address("decider", round, 0, self._rows.site.name)
 
 
 def _checked(decision: Decision, basis: int) -> Decision:

@@ -57,6 +57,15 @@ class Search:
         self._first, self._taken = self._basis @ kept, []
         self._next = self._next._replace(mix=np.eye(kept.shape[1], len(self._next.values)))
 
+    def state(self) -> list[Array]:
+        """What later rounds need, in a round that has restarted and extended the basis."""
+        (steps,) = self._taken
+        return [self._first, *steps]
+
+    def resume(self, first: Array, *steps: Array) -> None:
+        """Go on from a `state`."""
+        self._first, self._taken = first, [_Steps(*steps)]
+
     def extend(self, wanted: Array) -> None:
         """These directions' steps join the basis."""
         self._taken.append(_Steps(*(a[..., wanted] for a in self._next)))

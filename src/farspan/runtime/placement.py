@@ -15,6 +15,7 @@ def place(units: Sequence[int], threads: Mapping[str, int], pace: Mapping[str, f
     """A node for each unit, from every member's threads and the pace, to 1, of those that are up.
 
     A unit leaves its usual node only if that is down or slow, so most work stays where it is.
+    It then goes to the node that would be done first, since each step waits for the last.
     """
     members, up = list(threads), list(pace)
     usual = [members[taker] for taker in deal(len(units), list(threads.values()))]
@@ -27,8 +28,11 @@ def place(units: Sequence[int], threads: Mapping[str, int], pace: Mapping[str, f
         else:
             moved.append(unit)
     best = max(pace[node] * bool(threads[node]) for node in up)
-    takers = deal(len(moved), [(threads[n] if best else 1) * (pace[n] >= best) for n in up])
-    placed |= {unit: up[taker] for unit, taker in zip(moved, takers, strict=True)}
+    power = {node: threads[node] if best else 1 for node in up if pace[node] >= best}
+    takers, loads = [node for node in power if power[node]], Counter(placed.values())
+    for unit in moved:
+        placed[unit] = min(takers, key=lambda node: (loads[node] + 1) / power[node])
+        loads[placed[unit]] += 1
     return [placed[unit] for unit in sorted(units)]
 
 
