@@ -24,11 +24,11 @@ def test_a_change_to_a_called_kernel_in_another_file_is_noticed(tmp_path):
 TWICE = f"{IMPORT}@kernel\ndef twice(x): return 2 * x\n"
 
 
-def run_twice(folder, *numbers, before=""):
+def run_twice(folder, *numbers, before="", first=""):
     """The results, and how many signatures came from the cache."""
     (folder / "twice.py").write_text(TWICE)
     results = f"*map(twice, {numbers}), sum(twice.stats.cache_hits.values())"
-    script = f"from twice import twice\n{before}\nprint({results})"
+    script = f"{first}\nfrom twice import twice\n{before}\nprint({results})"
     return subprocess.check_output([sys.executable, "-B", "-c", script], cwd=folder).split()
 
 
@@ -51,6 +51,16 @@ def test_a_full_disk_does_not_stop_a_compilation(tmp_path):
     no_room = "import resource; resource.setrlimit(resource.RLIMIT_FSIZE, (100, 100))"
     assert run_twice(tmp_path, 2, before=no_room) == [b"4", b"0"]
     assert not list((tmp_path / "__pycache__").iterdir())
+
+
+def test_an_image_s_kernels_are_used_whether_or_not_another_folder_can_be_written(tmp_path):
+    run_twice(tmp_path, 2)
+    read_only = "import os\ndef refuse(*_, **__): raise PermissionError\nos.makedirs = refuse"
+    assert run_twice(tmp_path, 2, first=read_only) == [b"4", b"1"]
+    volume = f"import os; os.environ['NUMBA_CACHE_DIR'] = {str(tmp_path / 'volume')!r}"
+    assert run_twice(tmp_path, 2, 1.25, first=volume) == [b"4", b"2.5", b"1"]
+    assert run_twice(tmp_path, 2, 1.25, first=volume) == [b"4", b"2.5", b"2"]
+    assert len(list((tmp_path / "__pycache__").iterdir())) == 1
 
 
 def test_processes_that_compile_at_once_never_swap_their_code(tmp_path):

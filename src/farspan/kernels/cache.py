@@ -16,9 +16,21 @@ from typing import Any
 import llvmlite.binding
 import numba
 from numba.core import event
-from numba.core.caching import CompileResultCacheImpl, FunctionCache, IndexDataCacheFile
+from numba.core.caching import (
+    CompileResultCacheImpl,
+    FunctionCache,
+    IndexDataCacheFile,
+    InTreeCacheLocator,
+)
 
 DIGEST_BYTES = 32
+
+
+class _ReadOnly(InTreeCacheLocator):  # type: ignore[misc]
+    """The folder beside the source, which numba passes over if it cannot be written."""
+
+    def ensure_cache_path(self) -> None:
+        """Reading needs no check."""
 
 
 class _Contents(CompileResultCacheImpl):  # type: ignore[misc]
@@ -26,6 +38,8 @@ class _Contents(CompileResultCacheImpl):  # type: ignore[misc]
 
     Those parts take two thirds of the time to load a kernel.
     """
+
+    _locator_classes = (*CompileResultCacheImpl._locator_classes, _ReadOnly)
 
     def reduce(self, compiled: Any) -> tuple[Any, ...]:
         *kept, _environments_of_callees = super().reduce(compiled)
@@ -48,17 +62,21 @@ def _no_bitcode() -> bytes:
 
 
 class KernelCache(FunctionCache):  # type: ignore[misc]
-    """numba picks the folder, and raises RuntimeError if it finds none that can be written."""
+    """numba picks the folder to write to, and raises RuntimeError if the source has no file.
+
+    The folder beside the source is read too, since it has what a read-only image was built with.
+    """
 
     _impl_class = _Contents
 
     def __init__(self, function: Callable[..., Any]) -> None:
         super().__init__(function)
         # numba's stamp covers the function's own file only, not what it imports.
-        sources = sources_checksum(Path(function.__code__.co_filename).parent)
+        package = Path(function.__code__.co_filename).parent
         own = self._impl.locator.get_source_stamp()
-        stamp = (numba.__version__, llvmlite.__version__, own, sources)
-        self._cache_file = _Files(self.cache_path, self._impl.filename_base, stamp)
+        stamp = (numba.__version__, llvmlite.__version__, own, sources_checksum(package))
+        folder, built = Path(self.cache_path), package / "__pycache__"
+        self._cache_file = _Files(folder, self._impl.filename_base, stamp, built)
 
     def load_overload(self, signature: object, context: object) -> Any:
         """numba's own first imports all that compiling needs, which takes half a second."""
@@ -75,13 +93,18 @@ class _Files(IndexDataCacheFile):  # type: ignore[misc]
     A key has the argument types, the CPU and a hash of the bytecode.
     """
 
+    def __init__(self, folder: Path, name: str, stamp: object, built: Path) -> None:
+        """What the folder lacks is looked for in `built`."""
+        super().__init__(folder, name, stamp)
+        self._built = None if built == folder else _Files(built, name, stamp, built)
+
     def load(self, key: object) -> Any:
         name = self._name(key)
         with suppress(OSError):
             content = Path(self._data_path(name)).read_bytes()
             if content[-DIGEST_BYTES:] == hashlib.sha256(content[:-DIGEST_BYTES]).digest():
                 return self._load_data(name)
-        return None
+        return self._built and self._built.load(key)
 
     def save(self, key: object, compiled: object) -> None:
         content = self._dump(compiled)

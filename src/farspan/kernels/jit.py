@@ -27,7 +27,7 @@ def kernel(function: Compiled, nogil: bool = True) -> Compiled:
     """Compile `function` on first use, with strict IEEE arithmetic and without the GIL.
 
     The code is cached beside the source, or else in the user's cache folder. If neither can be
-    written, each process compiles for itself.
+    written, each process compiles what it does not find beside the source.
     """
     compiled: Any = numba.njit(**_OPTIONS | {"nogil": nogil})(function)
     with suppress(RuntimeError):
