@@ -21,7 +21,7 @@ from farspan.backup.manifest import (
 )
 from farspan.backup.pins import Snapshot
 from farspan.backup.repository import FILES, MANIFESTS, Repository
-from farspan.backup.site import Draw, Site
+from farspan.backup.site import NoteBackup, Site
 from farspan.backup.transfer import GREET, THREADS, UPLOAD, Done, Task, is_intact, put
 from farspan.border.accounts import DAY_US
 from farspan.border.audit import FLUSH
@@ -61,7 +61,7 @@ class Making:
             self._check_not_wiped(newest)
         self._stored = await self._run(self._reusable, newest)
         if not site.table.state.secret:
-            await site.table.propose(Draw(secrets.token_bytes(keys.KEY_BYTES)))
+            await site.table.propose(NoteBackup(secrets.token_bytes(keys.KEY_BYTES)))
         self._secret = site.table.state.secret
         time_us = (await self._host.clock.read()).least_us
         async with site.pins.pinned() as snapshot:
@@ -81,6 +81,7 @@ class Making:
         )
         manifest = Manifest.of(next_name(names, time_us), head, body, key)
         await self._run(self._write_manifest, manifest)
+        await site.table.propose(NoteBackup(self._secret, time_us))
         self._progress.phase = "pruning"
         pruned, notes = await self._prune([*names, manifest.name], head)
         return Report(

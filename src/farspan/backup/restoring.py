@@ -173,6 +173,7 @@ class Restoring:
         begin_new_history(states["jobs"], services, body.time_us, entry)
         self._erasures.require(states)
         states[TABLE].restored_us, states[TABLE].restored_from = entry.time_us, manifest.summary()
+        states[TABLE].backed_up_us = manifest.head.time_us
         dumps = {name: await self._run(msgspec.msgpack.encode, s) for name, s in states.items()}
         await restoring.stage(log.restoring, attempt, dumps)
         failpoint("backup.before_replace")

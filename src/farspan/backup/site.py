@@ -18,19 +18,24 @@ class Backups(Struct):
     secret: bytes = b""  # names and encrypts the stored files; a restored site goes on with it
     restored_us: int = 0  # when a restore was last declared
     restored_from: Backup | None = None  # None if that was in place
+    backed_up_us: int = 0  # the moment that the newest finished backup holds
 
 
-class Draw(Struct, tag=True):
+class NoteBackup(Struct, tag="Draw"):
+    """Before the first backup, the secret that it has drawn. After each, also its time."""
+
     secret: bytes
+    time_us: int = 0
 
 
 class DeclareInPlace(Struct, tag=True):
     pass
 
 
-def _apply(state: Backups, command: Draw | DeclareInPlace, entry: Entry) -> None:
-    if isinstance(command, Draw):
+def _apply(state: Backups, command: NoteBackup | DeclareInPlace, entry: Entry) -> None:
+    if isinstance(command, NoteBackup):
         state.secret = state.secret or command.secret
+        state.backed_up_us = command.time_us or state.backed_up_us
     else:
         state.restored_us, state.restored_from = entry.time_us, None
 
@@ -42,7 +47,7 @@ class Site:
         self.name = services.name
         self.release = release
         self.folder_version = folder_version
-        self.table = host.log.table(TABLE, Backups, Draw | DeclareInPlace, Backups(), _apply)
+        self.table = host.log.table(TABLE, Backups, NoteBackup | DeclareInPlace, Backups(), _apply)
         self.pins = Pins(host, services.rows, services.versions)
         self.transfer = Transfer(host, services.rows, services.versions)
 

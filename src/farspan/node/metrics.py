@@ -12,6 +12,7 @@ from prometheus_client import CollectorRegistry, Histogram, Metric, ProcessColle
 from prometheus_client.exposition import CONTENT_TYPE_PLAIN_0_0_4, generate_latest
 from prometheus_client.metrics_core import CounterMetricFamily, GaugeMetricFamily
 
+from farspan.backup.service import BackupService
 from farspan.node.api import Health
 from farspan.node.process import Process
 from farspan.node.status import Status
@@ -54,11 +55,14 @@ MODEL_FIELDS = [
 
 
 class Metrics:
-    def __init__(self, host: Host, process: Process, status: Status, engine: Engine) -> None:
+    def __init__(
+        self, host: Host, process: Process, status: Status, engine: Engine, backups: BackupService
+    ) -> None:
         self._host = host
         self._process = process
         self._status = status
         self._tiles = engine.tiles
+        self._backups = backups.site.table
         self._registry = CollectorRegistry()
         ProcessCollector(registry=self._registry)
         self._requests = self._histogram("http_request", "Answer time", "verb", "route", "status")
@@ -78,7 +82,7 @@ class Metrics:
         health, site = await asyncio.gather(
             self._process.health(), self._status.gather(LINKS_WITHIN_S, shared=True)
         )
-        reading = _Reading(self._host, health, site, self._tiles)
+        reading = _Reading(self._host, health, site, self._tiles, self._backups.state.backed_up_us)
         body = generate_latest(self._registry) + generate_latest(reading)
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
 
@@ -97,6 +101,7 @@ class _Reading:
     health: Health
     site: SiteStatus
     tiles: TileCache
+    backed_up_us: int  # 0 if the site has made no backup
 
     def collect(self) -> list[Metric]:
         return [*self._of_node(), *self._of_site(), *self._of_models()]
@@ -131,6 +136,10 @@ class _Reading:
                 ("files_short_of_copies", "Of rows and versions", survival.short_of_copies),
             ]:
                 yield GaugeMetricFamily(f"farspan_{name}", meaning, float(value))
+        if self.backed_up_us:
+            age_s = (site.now_us - self.backed_up_us) / 1e6
+            meaning = "Since the moment that the newest finished backup holds"
+            yield GaugeMetricFamily("farspan_backup_age_seconds", meaning, age_s)
         yield _family("jobs", "Recent jobs", "state", Counter(job.state for job in site.jobs))
         yield from _fields(LINK_FIELDS, "peer", site.links)
         yield from _fields(DATASET_FIELDS, "dataset", {each.name: each for each in site.datasets})

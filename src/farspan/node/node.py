@@ -50,7 +50,7 @@ class Node:
         self.engine.taken_bytes = scores.cache.size_bytes
         self.backups = BackupService(self.jobs.site, RELEASE, folder.FORMAT_VERSION)
         status = Status(host, self.process, self.rows, self.versions, self.border, self.jobs)
-        Metrics(host, self.process, status, self.engine)
+        Metrics(host, self.process, status, self.engine, self.backups)
         Credentials(host, self.rows.store.reserves.release_where_full)
         Members(host, self._needed_for, self.rows.outdate_copies)
         self.process.chores.append(self._copying_ledger)
