@@ -247,9 +247,16 @@ def _convert(value: Any, kind: Any, where: str = "") -> Any:
     raise BadInput(f"{where}: {cause}" if where else cause)
 
 
-def load_node(path: Path, site: str, node: str) -> NodeConfig:
-    """Read the configuration file as one of its nodes."""
-    return read_file(path, FederationConfig).for_node(path.absolute().parent, site, node)
+def load_node(path: Path, site: str, node: str, zone: str | None = None) -> NodeConfig:
+    """Read the configuration file as one of its nodes, which a scheduler may have put in `zone`."""
+    config = read_file(path, FederationConfig).for_node(path.absolute().parent, site, node)
+    if zone is None:
+        return config
+    if not zone:
+        raise BadInput("--zone is empty; name the node's zone, or leave the option out")
+    if (listed := config.zones.get(node, zone)) != _convert(zone, Name, "--zone"):
+        raise BadInput(f"--zone is {zone}, but {path} puts node {node} in zone {listed}")
+    return msgspec.structs.replace(config, zones=config.zones | {node: zone})
 
 
 def split_address(address: str) -> tuple[str, int]:

@@ -96,9 +96,16 @@ def check(config: ConfigArgument, site: str, node: str, as_json: JsonOption = Fa
 
 
 @node_app.command("run")
-def run(config: ConfigArgument, site: str, node: str) -> None:
+def run(
+    config: ConfigArgument,
+    site: str,
+    node: str,
+    zone: Annotated[
+        str | None, typer.Option(help="The node's zone, if a scheduler has chosen it.")
+    ] = None,
+) -> None:
     """Run a node in the foreground."""
-    become_node(config, site, node)
+    become_node(config, site, node, zone)
 
 
 @node_app.command("unit")
@@ -219,10 +226,12 @@ def _show_members(members: list[MemberStatus], as_json: bool) -> None:
             "live" if member.live else "down",
             " ".join(duty for duty in ("leader", "keeper", "draining") if getattr(member, duty)),
             member.needed_for,
+            member.zone or "",
         ]
         for member in members
     ]
-    show(members, as_json, table(["node", "address", "state", "duties", "needed for"], rows))
+    zone = "zone" if any(member.zone for member in members) else ""
+    show(members, as_json, table(["node", "address", "state", "duties", "needed for", zone], rows))
 
 
 def _unit_word(value: object) -> str:

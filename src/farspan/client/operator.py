@@ -156,7 +156,9 @@ class OperatorClient:
         except Unavailable:
             duties = dict.fromkeys(("live", "leader", "keeper", "draining"), False)
             named = [
-                MemberStatus(node=self.health(each).node, address=each, needed_for=0, **duties)
+                MemberStatus(
+                    node=self.health(each).node, address=each, needed_for=0, zone=None, **duties
+                )
                 for each in self._connection.addresses
             ]
             if not self._arithmetic_differs(named):

@@ -41,6 +41,7 @@ class MemberStatus(Struct, frozen=True, kw_only=True):
     keeper: bool
     draining: bool
     needed_for: int  # batches and blocks that would be short of copies without it
+    zone: str | None = None
 
 
 class AddNode(Spec, frozen=True):

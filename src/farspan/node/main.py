@@ -35,17 +35,18 @@ def main(arguments: list[str] | None = None) -> NoReturn:
     parser.add_argument("config", type=Path)
     parser.add_argument("site")
     parser.add_argument("node")
+    parser.add_argument("--zone")
     options = parser.parse_args(arguments)
     logs.configure(options.site, options.node)
     try:
-        config = load_node(options.config, options.site, options.node)
+        config = load_node(options.config, options.site, options.node, options.zone)
         warm.compile_all()
         tune_process()
         with folder.claimed(config):
             faults = options.config.parent / "faults" / config.site / f"{config.node}.json"
             restart = uvloop.new_event_loop().run_until_complete(_run(config, faults))
             if restart:
-                become_node(options.config, config.site, config.node)
+                become_node(options.config, config.site, config.node, options.zone)
             os._exit(0)  # threads may be inside a kernel, and all that matters is on disk
     except FarspanError as error:
         logger.error("cannot run: %s", error)

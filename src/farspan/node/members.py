@@ -46,6 +46,7 @@ class Members:
                 keeper=member.keeper,
                 draining=member.draining,
                 needed_for=await self._needed_for(node),
+                zone=self._log.placement().zones.get(node),
             )
             for node, member in self._log.members().items()
         ]

@@ -1,13 +1,16 @@
-"""Checks a machine before its node starts: keys, disk, memory, port, and every other node."""
+"""Checks a machine before its node starts: keys, disk, memory, ports, and every other node."""
 
 import email.utils
 import errno
 import http.client
+import os
 import shutil
+import socket
 import ssl
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 from functools import partial
 from typing import Literal
 
@@ -44,6 +47,8 @@ def preflight(config: NodeConfig) -> list[Check]:
         _run("port", partial(_port, config)),
         _run("links", _links),
     ]
+    if config.health_listen:
+        checks.insert(-1, _run("health port", partial(_health_port, config, config.health_listen)))
     if checks[0].verdict == "failed":
         return checks
     identity = Identity(config)
@@ -68,11 +73,17 @@ def _run(subject: str, check: Callable[[], Finding]) -> Check:
 def _keys(config: NodeConfig) -> Finding:
     days = (Identity(config).me.expires_s - time.time()) / DAY_S
     renew = f"`farspan credentials renew CONFIG {config.site} {config.node}` makes a new one"
-    if config.key_file.stat().st_mode & 0o077:
+    if _others_can_read(config.key_file.stat()):
         return "warning", f"other users can read {config.key_file}; set its mode to 600"
     if days < CERTIFICATE_NOTICE_DAYS:
         return "warning", f"the certificate or its authority expires in {days:.0f} days; {renew}"
     return "ok", f"valid for {days:.0f} days; trusts {', '.join(config.sites)}"
+
+
+def _others_can_read(key: os.stat_result) -> bool:
+    """Kubernetes leaves a secret to root, and lets the node read it through its group."""
+    through_group = key.st_uid == 0 and os.geteuid() != 0
+    return bool(key.st_mode & (0o037 if through_group else 0o077))
 
 
 def _authorities(identity: Identity) -> Finding:
@@ -116,16 +127,45 @@ def _machine(config: NodeConfig) -> Finding:
     return "warning" if config.threads > usable_cores() else "ok", detail
 
 
-def _port(config: NodeConfig) -> Finding:
+def _is_free(address: str) -> bool:
     try:
-        listen(config.listen).close()
+        listen(address).close()
     except Unavailable as error:
         if getattr(error.__cause__, "errno", None) != errno.EADDRINUSE:
             raise
-        if _reach(Identity(config), config.site, config.node, config.address)[0] == "failed":
-            return "failed", f"another program listens on {config.listen}"
-        return "ok", f"this node is already serving on {config.listen}"
-    return "ok", f"{config.listen} is free"
+        return False
+    return True
+
+
+def _port(config: NodeConfig) -> Finding:
+    if _is_free(config.listen):
+        return "ok", f"{config.listen} is free"
+    if _reach(Identity(config), config.site, config.node, config.address)[0] == "failed":
+        return "failed", f"another program listens on {config.listen}"
+    return "ok", f"this node is already serving on {config.listen}"
+
+
+def _health_port(config: NodeConfig, address: str) -> Finding:
+    """Its answers do not say whose they are, so they count only while the main port is taken."""
+    serving = not _is_free(config.listen)
+    if _is_free(address):
+        if serving:
+            return "warning", f"nothing listens on {address}; restart the node to open it"
+        return "ok", f"{address} is free"
+    if not serving or _probe(address, "/livez") != http.client.OK:
+        return "failed", f"another program listens on {address}"
+    if _probe(address, "/readyz") != http.client.OK:
+        return "warning", f"{address} answers: live, but not ready; see `farspan node health`"
+    return "ok", f"{address} answers: live and ready"
+
+
+def _probe(address: str, path: str) -> int | None:
+    """The answer's status, if there is one."""
+    link = http.client.HTTPConnection(*split_address(address), timeout=CONNECT_TIMEOUT_S)
+    with closing(link), suppress(OSError, http.client.HTTPException):
+        link.request("GET", path)
+        return link.getresponse().status
+    return None
 
 
 def _links() -> Finding:
@@ -152,6 +192,8 @@ def _reach(identity: Identity, site: str, node: str, address: str) -> Finding:
         round_trip_s = time.monotonic() - started_s
     except ssl.SSLCertVerificationError as error:
         return "failed", f"{address} is not trusted as a node of {site}: {error.verify_message}"
+    except socket.gaierror as error:
+        return "failed", f"the name {host} does not resolve ({error.strerror})"
     except ConnectionRefusedError:
         return "warning", f"nothing listens on {address} yet"
     except (ssl.SSLError, ConnectionError, http.client.HTTPException):
