@@ -1,7 +1,10 @@
 """Opening TCP sockets, and the greetings that let several protocols share a node's one port."""
 
 import asyncio
+import ipaddress
 import socket
+import threading
+from concurrent.futures import Future
 from contextlib import ExitStack, suppress
 from functools import cache
 
@@ -18,6 +21,8 @@ DEAD_PEER_S = 20
 DEAD_NODE_S = 7  # within a site. Its kernel answers for a node that is merely busy or paused.
 BACKLOG = 1024
 TCP_NOTSENT_LOWAT = 25  # Linux has it, even where Python was built without it
+
+_lookups: dict[str, Future[str]] = {}  # the latest of each node's name
 
 
 def listen(address: str) -> socket.socket:
@@ -68,9 +73,34 @@ async def connect(address: str) -> socket.socket:
         sock.setblocking(False)
         tune(sock)
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
-            await asyncio.get_running_loop().sock_connect(sock, (host, port))
+            await asyncio.get_running_loop().sock_connect(sock, (await _resolve(host), port))
         on_failure.pop_all()
     return sock
+
+
+async def _resolve(host: str) -> str:
+    """Each name has one lookup at a time, on a thread of its own, and no answer is kept.
+
+    A lookup cannot be cancelled. In the event loop's few threads, those that wait for another
+    site's dead name server would keep this site's nodes from reaching each other.
+    """
+    with suppress(ValueError):
+        return str(ipaddress.ip_address(host))
+    lookup = _lookups.get(host)
+    if lookup is None or lookup.done():
+        lookup = Future()
+        lookup.set_running_or_notify_cancel()  # so a caller that gives up leaves it to the others
+        threading.Thread(target=_look_up, args=(host, lookup), daemon=True).start()
+        _lookups[host] = lookup
+    return await asyncio.wrap_future(lookup)
+
+
+def _look_up(host: str, lookup: Future[str]) -> None:
+    try:
+        *_, address = socket.getaddrinfo(host, None, socket.AF_INET, socket.SOCK_STREAM)[0]
+        lookup.set_result(str(address[0]))
+    except (OSError, UnicodeError) as error:
+        lookup.set_exception(error)
 
 
 async def dial(address: str, greeting: bytes) -> socket.socket:
