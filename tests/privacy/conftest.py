@@ -3,9 +3,7 @@
 import pytest
 
 KNOWN = {
-    "a night's noise hides a loss of about 1%, or a weak trend, so its cost is too low": [
-        "test_a_trend_in_long_rows_on_old_items_is_priced[hidden]",
-        "test_a_turn_among_the_components_does_not_count_as_a_loss",
+    "a night's noise hides a loss of about 1%, so its cost is too low": [
         "test_a_hidden_trend_just_above_the_weakest_component_is_priced_closely"
         "[covarying with the components]",
         "test_a_share_of_the_sweep_keeps_its_bound_and_tells_the_truth[3]",

@@ -113,3 +113,14 @@ def test_a_lone_row_just_under_the_only_component_is_priced():
     _, (sites, *_), k, *_ = sweep.case("private", 70231)
     for secret in 70231, 0:
         assert excess(sites, private(sites, k, secret=secret)) <= 0
+
+
+def test_a_night_finds_a_strong_trend_where_noise_drowns_most_items():
+    """180 new rows vary along 100 items, four times as much as the last component."""
+    sites, trend = generated(6000, 6000, 15, sites=6, values="binary"), np.zeros(6000)
+    trend[np.random.default_rng(0).choice(6000, 100, replace=False)] = 0.1
+    parent = private(sites, 32)
+    size = np.sqrt(4 * parent.solution.explained_variance[-1] * 6000 / 180)
+    fans = sp.csr_array(np.outer([size, -size] * 15, trend))
+    night = private([sp.vstack([x, fans], "csr") for x in sites], 32, parent)
+    assert np.square(night.components @ trend).sum() > 0.5

@@ -6,20 +6,17 @@ has no say in any, so the same job with a higher limit repeats its bits and pays
 
 import math
 
-import numpy as np
-
-from farspan.algorithm.privacy import estimate, gram, lookout, price, variances
-from farspan.algorithm.privacy.estimate import Estimate, Step
-from farspan.algorithm.privacy.lookout import Probes, Sight
+from farspan.algorithm.privacy import estimate, gram, price, variances
+from farspan.algorithm.privacy.estimate import Estimate
+from farspan.algorithm.privacy.lookout import Probes, exposure_to_see
 from farspan.algorithm.privacy.pace import Pace
 from farspan.algorithm.privacy.passes import Dose, Frame, flatness
 from farspan.algorithm.privacy.price import Price
+from farspan.algorithm.privacy.scouts import RISE, Watch
 from farspan.algorithm.privacy.strips import Strips
 from farspan.arrays import Array
-from farspan.dataflow.blocks import mixed
 from farspan.specs import (
     MAX_PRIVACY_COST,
-    Lookout,
     Solution,
 )
 
@@ -27,7 +24,7 @@ from farspan.specs import (
 _LOOK, _RITZ, _PRICE = (0.03, 0.12), (0.025, 0.12), (0.015, 0.14)
 ENOUGH = 0.015  # for each of those in a night
 _FORECAST, _SEARCH, _LEAST_LEFT = 0.01, 0.04, 0.1  # the same; the last is for the passes
-_SPARE, _MOST_SEARCH = 0.3, 0.15  # of the spare exposure, for a search or further passes; in all
+_SPARE = 0.3  # of the spare exposure, for further passes
 _CHECK_SPARE, _MOST_CHECK = (0.9, 0.2), 0.44  # the same for a check
 _DOUBT = 2e-4, 8e-4  # about the cost, for which a check spends more
 
@@ -38,11 +35,9 @@ _LOUD_FORECAST, _LOUD, _LOUD_SPARES = 0.01, 0.07, 2  # the first two are costs o
 _FLAT, _GRAM = 0.75, 0.15  # the last is its share of a pass's exposure
 _HORIZON = 10  # nights, over which a night's caps expect its noise to be averaged
 
-_MOST_SEARCHES, _MOST_MENDS = 3, 2
-_AUDIBLE = 0.3  # the most that a search's noise may cost its scouts
-_ENTERING = 0.3  # of a direction: what scouts must bring near the components
-_BENEATH = 0.75  # of the last spare: the variance that a trend may have had before it rose
-_DISPLACED = 1.3  # of the same: a rise that may be of a direction that scouts have displaced
+_CHANGED = 0.1  # of the spare exposure, for the pass of a night whose catalogue has changed
+_LOOK_FIRST = 0.7  # of the pass's exposure: the most that the look adds to its own for that
+_WORTH = 0.25  # of its parent's cost: what a trend must add to a night's to be searched for
 _DEARER = 1.5  # times its parent's cost, from which a night makes further passes
 
 
@@ -57,9 +52,8 @@ class Course:
         self.before = parent.quality.privacy_cost if parent else 0.0
         self.history: list[float] = []
         self.missed: float | None = None
-        self.lookout: Lookout | None = parent.lookout if parent else None
-        if self.lookout and self.lookout.strip_width != self.job.layout.strip_width:
-            self.lookout = None
+        worth = max(self.job.settings.loss / 2, _WORTH * self.before)
+        self.watch = Watch(strips, self.probes, parent.lookout if parent else None, worth)
         if parent and parent.loud and self.before > _LOUD:
             strips.loud, strips.m = True, strips.k + len(parent.spare_variances or [])
         self.reserve = self._usual(_LOOK) + self._usual(_RITZ) + self._usual(_PRICE)
@@ -81,23 +75,29 @@ class Course:
         """The result, with the components first, and its check."""
         strips, usual = self.strips, self.outlet.usual
         left = 0.999 * usual - self.outlet.planned + strips.items.recounted - self.reserve
-        left = max(left, _LEAST_LEFT * usual)
+        left, look = max(left, _LEAST_LEFT * usual), self._usual(_LOOK)
         if self.warm:
             start = await estimate.inherited(strips)
+            if _catalogue_change(strips) > self.job.settings.loss:
+                left += _CHANGED * max(self.spare - left, 0)
+            else:  # the pass has little to learn, so the look comes first
+                wanted = exposure_to_see(strips, RISE * start.frame.values[strips.k - 1])
+                more = min(max(wanted - look, 0), _LOOK_FIRST * min(left, ENOUGH))
+                look, left = look + more, max(min(left, self.spare - more), left - more)
+                self.reserve += more
             found = await self.passes(start, self.pace(left, left), False)
         else:
             left, loud = left - _SEARCH * usual, strips.loud
             pace = self.pace(left, _FIRST_PASS[loud] * left, _OPENING[False] - loud)
             found = await self.passes(await estimate.first(strips), pace, True)
-        found, hidden = await self.searched(found)
-        found, measured = await self.checked(found, hidden)
-        for _ in range(_MOST_MENDS * self.warm):
-            if not self.is_dearer(measured.cost):
-                break
+        found = await self.watch.searched(found, look, self.spare, False)
+        found, measured = await self.checked(found, self.watch.hidden)
+        if self.warm and self.is_dearer(measured.cost):
             more = _SPARE * self.spare
-            found = await self.passes(found.floored(strips), self.pace(more, more / 4), True)
+            found = await self.passes(found.floored(strips), self.pace(more, more / 4), False)
+            found = await self.watch.searched(found, look, self.spare, True)
             boost = max(min(more / 4, _SPARE * self.spare) / self.reserve, 1)
-            found, measured = await self.checked(found, hidden, boost)
+            found, measured = await self.checked(found, self.watch.hidden, boost)
         return found, measured
 
     def _usual(self, shares: tuple[float, float]) -> float:
@@ -144,63 +144,6 @@ class Course:
         horizon = max(exposure, _HORIZON * self.outlet.usual * self.warm)
         return Pace(self.outlet, self.job.settings.loss, exposure, first, horizon, opening, count)
 
-    async def searched(self, old: Estimate) -> tuple[Estimate, Array]:
-        """With any trends that scouts can find. Also the values of those that they cannot."""
-        strips, k = self.strips, self.strips.k
-        if strips.m == self.job.columns:
-            return old, np.zeros(0)
-        exposure = self._usual(_LOOK)
-        if self.warm and strips.items.surge * strips.scale**2 > old.frame.values[k - 1]:
-            exposure = max(exposure, min(_SPARE * self.spare, ENOUGH))
-        sight, beneath = await self._look(old.frame, exposure), _BENEATH
-        alarm = not self.lookout or sight.is_alarming(old.frame.values, k)
-        for _ in range(_MOST_SEARCHES):
-            if not alarm or not (exposure := self._search_exposure(old.frame)):
-                break
-            strips.source.begin("search")
-            scouts = await lookout.search(strips, self.probes, old.frame, sight, exposure)
-            beneath, merged = 0, await self._merged(old, scouts, exposure)
-            if merged:
-                old = await estimate.settled(strips, merged, True)
-            sight = await self._look(old.frame, exposure)
-            displaced = sight.rises < _DISPLACED * old.frame.values[-1]
-            sight = sight._replace(rises=sight.rises * ~displaced)
-            alarm = merged is not None and bool(sight.rises.any())
-        rises = (sight.rises + beneath * old.frame.values[-1]) * (sight.rises > 0)
-        rises *= self.lookout is not None
-        hidden = np.maximum(rises, sight.crowds)
-        if not self.lookout or (not beneath and rises[0] < old.frame.values[k - 1]):
-            self.lookout = sight.now
-        return old, hidden
-
-    async def _look(self, frame: Frame, exposure: float) -> Sight:
-        return await lookout.look(self.strips, self.probes, frame, self.lookout, exposure)
-
-    def _search_exposure(self, frame: Frame) -> float:
-        """Of each of its passes, or 0 if the job cannot afford one that would find anything."""
-        strips, weakest = self.strips, frame.values[self.strips.k - 1 : self.strips.k]
-        most = min(_SPARE * self.spare, _MOST_SEARCH) / (lookout.PASSES + 2)
-        if self.job.settings.rounds is not None or not most:
-            return 0.0
-        cost = strips.noise_cost(strips.usual_noise(lookout.SCOUTS, most), weakest)[0]
-        return most if cost < _AUDIBLE else 0.0
-
-    async def _merged(self, old: Estimate, scouts: Estimate, exposure: float) -> Step | None:
-        """The best directions of both, unless no scout comes near the components."""
-        strips, k, m, (a, b) = self.strips, self.strips.k, self.strips.m, (old.frame, scouts.frame)
-        mix = np.pad(a.mix, [(0, size) for size in b.mix.shape])
-        mix[len(a.mix) :, m:] = b.mix
-        both = Frame(a.strips + b.strips, a.scores + b.scores, mix, np.r_[a.values, b.values])
-        found = await gram.ritz(strips, both, m, exposure)
-        near = found.values >= (found.values[k - 1] + found.values[m - 1]) / 2
-        if np.square(found.mix[m:, near]).sum() < _ENTERING:
-            b.drop()
-            return None
-        values = estimate.floored(strips, found.values[:m], k)
-        order = estimate.beside_noise(found.mix[:m, :m], a.values, values)
-        order = np.vstack([order, np.pad(found.mix[m:, :m], ((0, 0), (0, 1)))])
-        return Step(strips.kept(mixed([old.table, b.w], order)), values, 0, 0)
-
     async def checked(
         self, old: Estimate, hidden: Array, boost: float = 1
     ) -> tuple[Estimate, Price]:
@@ -227,3 +170,10 @@ class Course:
         dear = cost > _DEARER * before + loss or before < MAX_PRIVACY_COST < cost
         worth = self.spare > self.outlet.usual and not self.strips.loud
         return dear and worth and self.job.settings.rounds is None
+
+
+def _catalogue_change(strips: Strips) -> float:
+    """About the share of the variance that the parent lacks, as loadings follow masses."""
+    mass, news = strips.items.mass, strips.items.news * (strips.items.news > strips.items.noise)
+    whole = float(mass @ mass) or 1.0
+    return float(news @ news / whole - (news @ mass / whole) ** 2)

@@ -1,32 +1,41 @@
-"""Trends outside the directions, which show in no residual.
+"""Sees trends outside a job's directions, where they show in no residual.
 
-The rows' Gram matrix on some fixed random probes shows any strong direction outside, as one large
-eigenvalue. All weaker ones blur that, but they change little in a night. So a version keeps the
-matrix of the last job that searched, and a night goes by what has risen since. The eigenvectors
-tell where scouts should start. Long rows have a matrix of their own, as they need far more noise.
+The rows' Gram matrix on some fixed random probes shows a strong direction as one large eigenvalue.
+All weaker directions blur that, but they change little in a night. So a version keeps the matrix of
+the last job that searched, and a night goes by what has risen since.
+
+A matrix needs noise for its longest row. So each row's squared length is cut into three bands, and
+each band has a matrix. The lowest counts all rows about alike, and shows a trend in a few long ones
+best. Once its direction is known, the other bands tell its strength with far less noise.
 """
 
 import math
+from collections.abc import Iterable
+from functools import partial
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 
-from farspan.algorithm.privacy import bounded, estimate
-from farspan.algorithm.privacy.estimate import Estimate
-from farspan.algorithm.privacy.passes import Dose, Frame
+from farspan.algorithm.privacy import bounded
+from farspan.algorithm.privacy.passes import Frame
 from farspan.algorithm.privacy.strips import Strips
 from farspan.algorithm.probes import fixed_probes
 from farspan.arrays import Array, reciprocal
 from farspan.dataflow.blocks import Block, inner, mapped, mixed
 from farspan.specs import Lookout
 
-PROBES, SCOUTS = 60, 8
+PROBES = 60
+MOST_TRENDS = 8
+_BAND_SHARES = 0.7, 0.1, 0.2  # of a look's exposure
+_FIRST_SHARES = 0.25, 0.1, 0.65  # the same with nothing to compare, where only long rows stand out
 _MOST_MU_SQUARED = 10  # of a matrix, in which a row of one large value would show its item
 _PROBED_LENGTH = 1.15  # the most that the probes are likely to show of a row, over its length
-_EDGE = 2.25  # deviations of a matrix's other eigenvalues, beyond which one stands out
-_RISEN, _BLURRED = (0.1, 0.25), 0.8  # of the weakest component: a rise, and the blur that hides one
-_SCOUT_BIAS = 10.0  # as `passes.BIAS`. A trend in a few long rows needs high caps.
-PASSES, _FORGOTTEN, _HOPELESS = 4, 2, 0.5  # of a search; the last is of the weakest component
+_DISTORTION = math.sqrt(2 / PROBES)  # the deviation of a unit vector's square on the probes
+_EDGE = 2.3  # blurs. Chance takes one matrix in a thousand beyond it.
+_SURE = 2.5  # deviations
+_SAME = 0.25  # a squared cosine on the probes, from which two spikes are one trend
+_FEWEST_ROWS = 10  # that make an eigenvalue beyond the edge, at a mu of 1
 
 
 class Probes:
@@ -53,89 +62,162 @@ class Probes:
         return bounded.triangle(packed), deviation / math.sqrt(2)
 
 
+class Trend(NamedTuple):
+    """A direction that stands out on the probes, and the likely range of its sum of squares."""
+
+    along: Array  # a unit mix of the probes
+    rows: float  # about how many it lives in, if they have nothing else
+    rise: float
+    least: float
+    most: float
+
+
 class Sight(NamedTuple):
     """What lies outside a frame."""
 
     now: Lookout
-    rises: Array  # the sums of squares that some directions have gained, from the largest down
-    crowds: Array  # those that long rows have along some directions
-    starts: Array  # mixes of the probes that lean towards all those
+    trends: list[Trend]  # since the last search, or ever if there was none
+    standing: Array  # the sums of squares of directions that stand out, whether or not they rose
+    leads: Array  # mixes of the probes that have risen most, whether or not they stand out
     blurred: float  # a rise that other changes may hide
-
-    def is_alarming(self, values: Array, k: int) -> bool:
-        """Whether a direction outside a frame of those values may now be among its first k."""
-        weakest = values[k - 1]
-        gap = np.clip(weakest - values[-1], _RISEN[0] * weakest, _RISEN[1] * weakest)
-        return bool(self.rises[0] > gap or self.blurred > _BLURRED * weakest)
+    scores: Block  # as by `Probes.outside`
+    gram: Array  # of those
+    noise: float  # the deviation of an entry off its diagonal
 
 
-def _spikes(matrix: Array) -> tuple[Array, Array, float]:
-    """The strengths and eigenvectors of what stands out of a random matrix, and the rest's blur."""
-    values, vectors = (a[..., ::-1] for a in np.linalg.eigh(matrix))
-    values = values - np.median(values)
-    blur = 1.24 * float(np.median(abs(values)))  # of a semicircle, whose radius is twice that
-    top = values[:SCOUTS]
-    strengths = (top + np.sqrt((top * top - 4 * blur * blur).clip(0))) / 2
-    return strengths * (top > _EDGE * blur), vectors, blur
+class _Spectrum(NamedTuple):
+    """A symmetric matrix, less its median eigenvalue. Chance spreads the others over two blurs."""
+
+    matrix: Array
+    noise: float
+    values: Array
+    vectors: Array
+    blur: float
+
+    @staticmethod
+    def of(matrix: Array, noise: float) -> "_Spectrum":
+        values, vectors = (a[..., ::-1] for a in np.linalg.eigh(matrix))
+        median = np.median(values)
+        blur = 1.24 * float(np.median(abs(values - median)))  # as in a semicircle
+        blur = max(blur, noise * math.sqrt(PROBES))
+        return _Spectrum(matrix - median * np.eye(PROBES), noise, values - median, vectors, blur)
+
+    def spikes(self) -> Array:
+        """The strengths of what stands out. A strength s makes an eigenvalue s + blur ** 2 / s."""
+        top = self.values[self.values > _EDGE * self.blur][:MOST_TRENDS]
+        return np.asarray((top + np.sqrt(top * top - 4 * self.blur * self.blur)) / 2)
+
+    def along(self, mix: Array) -> float:
+        return float(mix @ self.matrix @ mix)
+
+
+def _counted(bands: list[_Spectrum], widths: Array) -> _Spectrum:
+    """The best count of the rows that fill all of those bands."""
+    weights = widths / np.square([band.blur for band in bands])
+    weights /= weights @ widths
+    matrix = np.tensordot(weights, np.array([band.matrix for band in bands]), 1)
+    return _Spectrum.of(matrix, math.hypot(*weights * [band.noise for band in bands]))
+
+
+def _trends(
+    changes: list[_Spectrum], widths: Array, earlier: _Spectrum, ceiling: float
+) -> list[Trend]:
+    """From the bands' changes, the clearest first. No direction had more than the `ceiling`."""
+    counts = [_counted(changes[:end], widths[:end]) for end in range(1, len(widths) + 1)]
+    spikes = [
+        (rows / each.blur, rows, mix)
+        for each in counts
+        for rows, mix in zip(each.spikes(), each.vectors.T, strict=False)
+    ]
+    found: list[Trend] = []
+    for clarity, rows, mix in sorted(spikes, key=lambda spike: -spike[0]):
+        if sum((mix @ other.along) ** 2 for other in found) > _SAME:
+            continue
+        overlap = 1 - 1 / (clarity * clarity)  # of an eigenvector with its spike, squared
+        rises = np.array([band.along(mix) for band in changes]) / overlap
+        doubts = np.array([band.blur for band in changes]) * (_DISTORTION / overlap)
+        # A row fills the bands in their order, so one counts if it or a higher one has surely
+        # risen, or if the rows may fill all of it. The others would add little but noise.
+        counted = np.logical_or.accumulate((rises > _SURE * doubts)[::-1])[::-1]
+        counted |= np.logical_and.accumulate(counted | (rises + _SURE * doubts > rows * widths))
+        rise = float(rises.clip(0, rows * widths) @ counted)
+        doubt = math.hypot(*doubts[counted], _DISTORTION * rise)
+        both = math.hypot(doubt, _DISTORTION * earlier.blur / overlap)
+        most = rise + min(max(earlier.along(mix) / overlap + both, doubt), ceiling + doubt)
+        found.append(Trend(mix, rows, rise, rise - 2 * doubt, most))
+    return found[:MOST_TRENDS]
+
+
+def _standing(gram: Array, noise: float, earlier: Array, blurs: float) -> Array:
+    """The strengths of what stands out of a matrix by itself, less so many blurs.
+
+    The last search had less noise than a night, so what it saw counts unless it has surely shrunk.
+    """
+    now, then = _Spectrum.of(gram, noise), _Spectrum.of(earlier, 0)
+    known = [
+        min(strength, now.along(mix) + _SURE * _DISTORTION * now.blur) - blurs * then.blur
+        for strength, mix in zip(then.spikes(), then.vectors.T, strict=False)
+    ]
+    return np.asarray(np.maximum(ranked(now.spikes() - blurs * now.blur), ranked(known)))
+
+
+def ranked(strengths: Iterable[float]) -> Array:
+    """The `MOST_TRENDS` largest, with zeros for any that are missing."""
+    return np.sort([*strengths, *np.zeros(MOST_TRENDS)])[::-1][:MOST_TRENDS]
+
+
+def exposure_to_see(strips: Strips, rise: float) -> float:
+    """Of a look that shows such a rise, even if it is all in rows at the bound."""
+    mu = _FEWEST_ROWS * strips.shape.longest**2 / rise
+    return mu * mu / strips.outlet.breadth
 
 
 async def look(
     strips: Strips, probes: Probes, frame: Frame, old: Lookout | None, exposure: float
 ) -> Sight:
-    """`old` is what the last search left, if these probes can be compared with it."""
-    unit, places = strips.n * strips.scale**2, np.tril_indices(PROBES)
-    long = old.long * strips.scale if old else strips.shape.long
+    """`old` is what the last search left, if it `is_comparable`."""
+    bound, places = strips.survey.row_bound, np.tril_indices(PROBES)
+    long = min(old.long * strips.scale, strips.shape.longest) if old else strips.shape.long
+    edges = np.square([0, long / 2, long, _PROBED_LENGTH * strips.shape.longest])
 
-    def beyond(_: int, scores: Array) -> Array:
+    def within(low: float, high: float, _: int, scores: Array) -> Array:
         squares = np.square(bounded.row_lengths(scores))
-        return np.asarray(scores * np.sqrt(1 - long * long / squares.clip(long * long))[:, None])
+        own = (squares.clip(low, high) - low) * reciprocal(squares)
+        return np.asarray(scores * np.sqrt(own)[:, None])
 
-    outside = await probes.outside(frame)
-    longest = _PROBED_LENGTH * strips.shape.longest
-    usual, noise = await probes.gram(outside, long, exposure * (0.6 if old else 0.25))
-    rest, _ = await probes.gram(
-        mapped(PROBES, beyond, outside), longest, exposure * (0.4 if old else 0.75)
-    )
-    squares = np.array([usual[places], rest[places]]) / (unit * strips.survey.row_bound**2)
-    kept = squares.astype("<f4").tobytes()
-    now = Lookout(
-        long / strips.scale, strips.survey.row_bound, strips.rows.layout.strip_width, kept
-    )
-    crowds = _spikes(rest)[0]
+    shares = _BAND_SHARES if old else _FIRST_SHARES
+    outside, released = await probes.outside(frame), []
+    for (low, high), share in zip(pairwise(edges), shares, strict=True):
+        scores = mapped(PROBES, partial(within, low, high), outside)
+        released.append(await probes.gram(scores, math.sqrt(high - low), share * exposure))
+    grams, noises = map(np.array, zip(*released, strict=True))
+    noises *= math.sqrt(2)
+    unit, earlier = strips.n * strips.scale**2, np.zeros_like(grams)
+    kept = (grams[:, *places] / (unit * bound * bound)).astype("<f4").tobytes()
+    now = Lookout(long / strips.scale, bound, strips.rows.layout.strip_width, kept)
     if old:
-        before = np.frombuffer(old.squares, "<f4").reshape(2, -1, 1) * (unit * old.unit**2)
-        earlier = [bounded.triangle(each) for each in before]
-        growth = float(np.clip(np.trace(usual) / (np.trace(earlier[0]) or 1), 0.5, 2))
-        usual, rest = usual - growth * earlier[0], rest - growth * earlier[1]
-    found = [_spikes(each) for each in (usual, rest, usual + rest)]
-    rises = np.max([strengths for strengths, *_ in found], axis=0)
-    starts = np.hstack([vectors[:, :3] for _, vectors, _ in found[:2]])
-    blurred = 2 * math.sqrt(max(found[0][2] ** 2 - 3 * PROBES * noise * noise, 0))
-    return Sight(now, rises, crowds, starts, blurred)
+        packed = np.frombuffer(old.squares, "<f4").reshape(len(grams), -1, 1)
+        earlier = np.array([bounded.triangle(each) for each in packed]) * (unit * old.unit**2)
+        earlier *= np.clip(np.trace(grams[0]) / (np.trace(earlier[0]) or 1), 0.5, 2)
+    changes = list(map(_Spectrum.of, grams - earlier, noises))
+    trends = _trends(
+        changes, np.diff(edges), _Spectrum.of(earlier.sum(axis=0), 0), frame.values[-1]
+    )
+    # Usual rows have many directions near the spares, which together stand out by two blurs.
+    standing = np.maximum(
+        _standing(grams[-1], noises[-1], earlier[-1], 0),
+        _standing(grams[:-1].sum(axis=0), math.hypot(*noises[:-1]), earlier[:-1].sum(axis=0), 2),
+    )
+    leads = np.column_stack([band.vectors[:, rank] for rank in range(3) for band in changes[::-1]])
+    blurred = 2 * sum(
+        math.sqrt(max(band.blur**2 - 1.5 * PROBES * noise * noise, 0))
+        for band, noise in zip(changes[:2], noises, strict=False)
+    )
+    whole = grams.sum(axis=0), math.hypot(*noises)
+    return Sight(now, trends, standing, leads, blurred, outside, *whole)
 
 
-async def search(
-    strips: Strips, probes: Probes, frame: Frame, sight: Sight, exposure: float
-) -> Estimate:
-    """Scouts, after some narrow passes outside the frame, each of that exposure."""
-    items, width = strips.items, min(SCOUTS, strips.job.columns - strips.m)
-    news = items.news * reciprocal(np.sqrt(np.square(items.news).sum(keepdims=True)))
-
-    def start(strip: int, signs: Array) -> Array:
-        """Two follow the items whose masses have risen."""
-        risen = strips.of(news, strip)[:, None]
-        both = np.hstack([risen, risen * signs[:, :1]])
-        return np.hstack([signs @ sight.starts, both], dtype=np.float32)[:, :width]
-
-    scouts = await estimate.fresh(strips, mapped(width, start, probes.w), frame)
-    least = _HOPELESS * frame.values[strips.k - 1]
-    for number in range(PASSES):
-        scouts = scouts._replace(
-            frame=scouts.frame._replace(values=scouts.frame.values.clip(least))
-        )
-        dose = Dose(exposure, 2 * exposure, width, _SCOUT_BIAS, 0.02)
-        step = await estimate.stepped(strips, scouts, dose, True, number < _FORGOTTEN)
-        scouts = await estimate.settled(strips, step, False, frame)
-        if number >= 2 and step.values[0] < least:
-            break
-    return scouts
+def is_comparable(strips: Strips, old: Lookout) -> bool:
+    """Whether it has this job's probes and bands. Those of release 0.5.0 have two bands."""
+    size = 4 * len(_BAND_SHARES) * PROBES * (PROBES + 1) // 2
+    return old.strip_width == strips.rows.layout.strip_width and len(old.squares) == size

@@ -73,6 +73,7 @@ class Dose(NamedTuple):
     judged: int  # how many of the first directions matter
     bias: float = BIAS
     slack: float = 0.0  # a share of the variance that the directions are likely to miss anyway
+    cap: float | None = None  # on the white scores' parts, if the caller has picked one
 
 
 class Product(NamedTuple):
@@ -116,6 +117,8 @@ async def _capped(strips: Strips, frame: Frame, dose: Dose) -> tuple[Block, Arra
     outlet, shape, n, width = strips.outlet, strips.shape, strips.n, len(frame.values)
     name, judged = strips.name("caps"), frame.values[: dose.judged]
     white = strips.kept(frame.white(n), strips.rows.shard_holders)
+    if dose.cap:
+        return white, np.ones(width), dose.cap, 1.0
 
     def size(_: int, z: Array, sizes: Array) -> Array:
         reach = strips.lines.reach(sizes, shape.breadth, shape.least)

@@ -24,7 +24,6 @@ _DOUBT = 1.8  # deviations that are added to the cost, as understating is the wo
 # Of the weakest spare: the variance along a residual, at each end of what chance gives a direction.
 _LEVEL, _CHANCE = (0.5, 0.96), (0.45, 0.82)
 _UNSEEN = 7  # rows at the bound: a crowd that no release shows, and so may be there
-_HIDDEN = 1.25  # times a trend's estimated value
 _TIES, _MOST_TIES = 0.5, 0.01  # deviations of a value, up to that one, by which a spare may top it
 _DEAR, _FEW_ROWS = (0.01, 0.025), 2  # costs, and rows at the bound for each of some components
 _ROUGH = 0.1  # rough components touch the true ones too little to show how strong those are
@@ -147,7 +146,7 @@ async def price(
     missed = _expected(max(slopes @ signed, 0), doubt, probing.before * whole)
     missed += _BIAS * (1 - kept) * (1 - kept) * whole
     unseen = strips.shape.longest**2 * (1 if len(strips.items.full) else _UNSEEN)
-    rivals = np.r_[spares + found.doubts[k:], _HIDDEN * hidden, unseen]
+    rivals = np.r_[spares + found.doubts[k:], hidden, unseen]
     missed += gain(values * (1 - _TIES * min(found.noise, _MOST_TIES)) - found.doubts[:k], rivals)
     # A dear job may also lack whole directions that live in a few rows.
     dear = float(np.interp(missed / (whole or 1), _DEAR, (0, 1)))

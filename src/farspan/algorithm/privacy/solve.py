@@ -96,7 +96,7 @@ async def _components(course: Course, found: Estimate, measured: Price) -> Compo
         along_parent=along_parent,
         spare_values=values[k:],
         privacy=privacy,
-        lookout=course.lookout,
+        lookout=course.watch.kept,
         loud=strips.loud,
     )
 

@@ -1,0 +1,270 @@
+"""Finds the trends that the lookout sees, by narrow passes, and adds them to a job's directions.
+
+The lookout knows a trend only on its probes, which is a poor start among many items. But the rows
+of a trend, its *fans*, point the same way on the probes too. So the first pass adds up just those
+rows, which gives about the trend itself. Power iteration does the rest.
+"""
+
+import math
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.algorithm.privacy import bounded, estimate, gram, lookout, passes, shrink
+from farspan.algorithm.privacy.estimate import Estimate, Step
+from farspan.algorithm.privacy.histograms import histograms
+from farspan.algorithm.privacy.lookout import MOST_TRENDS, PROBES, Probes, Sight, Trend, ranked
+from farspan.algorithm.privacy.passes import Dose, Frame
+from farspan.algorithm.privacy.strips import Strips
+from farspan.arrays import Array, reciprocal
+from farspan.dataflow.blocks import Block, combine, inner, mapped, mixed
+from farspan.specs import Lookout
+
+RISE = 0.1  # of the weakest component: a rise that a night should see, and search for
+_STEP_SHARE = 0.05  # of a job's spare exposure, for each step of a search. It has up to 12.
+_MOST_STEP = 0.025
+_FIRST_STEPS = 2  # for a first job's last look, which its nights rest on
+_FANS_STEPS = 2  # for the first pass
+_LAST_STEPS = 2  # for the last pass, whose noise stays in the result
+_CAPS = 0.15  # of a pass's exposure, for histograms that show a few dozen fans
+_LEAST_VALUE = 0.1  # of the weakest component: the least that a scout's step is divided by
+_BIAS = 3.0  # as `passes.BIAS`. A trend in a few long rows needs a high cap.
+_MOST_PASSES = 5
+_MOST_SEARCHES = 2
+_FAN = 2.5  # deviations of a row's cosine with a trend, from which it counts at all
+_SURE_FAN = 4  # and from which it counts in full
+_AUDIBLE = 3  # deviations of a pass's noise: the fewest fans that are worth a search
+_CLIMBING = 1.08  # times its last value: a scout that another pass would improve
+_BLURRED = 0.8  # of the weakest component: a blur that may hide a trend
+
+
+class Watch:
+    """One job's looks and searches.
+
+    `old` is what the last search left, and `kept` is what this job leaves.
+    It searches only for a trend that may gain more than `worth`, as a share of the variance.
+    """
+
+    sight: Sight
+
+    def __init__(self, strips: Strips, probes: Probes, old: Lookout | None, worth: float) -> None:
+        self._strips, self._probes, self._worth = strips, probes, worth
+        self.kept = old if old and lookout.is_comparable(strips, old) else None
+        self.hidden = np.zeros(0)  # the most that some directions outside may have
+
+    async def searched(self, found: Estimate, usual: float, spare: float, close: bool) -> Estimate:
+        """Looks at the `usual` exposure, and spends of the `spare` one to find what it sees.
+
+        It looks more closely if asked to, or if the usual look may have seen something.
+        """
+        strips, first = self._strips, self.kept is None
+        if strips.m == strips.job.columns:
+            return found
+        step, able = min(_STEP_SHARE * spare, _MOST_STEP), strips.job.settings.rounds is None
+        if not close:
+            await self._look(found, usual)
+        if close or (usual < step and self._notable(found)):
+            await self._look(found, max(usual, step))
+        for _ in range(_MOST_SEARCHES if able and step else 0):
+            blurred = self.sight.blurred > _BLURRED * self._weakest(found)
+            if not blurred and not any(_is_audible(each, step) for each in self._notable(found)):
+                break
+            planned = strips.outlet.planned
+            found = await self._search(found, blurred, step)
+            spare -= strips.outlet.planned - planned
+            step = min(_STEP_SHARE * spare, step)
+        rises = ranked(each.most for each in self.sight.trends if not first)
+        self.hidden, self.kept = np.maximum(rises, self.sight.standing), self.kept or self.sight.now
+        return found
+
+    async def _search(self, found: Estimate, blurred: bool, step: float) -> Estimate:
+        """Afterwards, the sight has only those trends that the search may have missed."""
+        strips = self._strips
+        strips.source.begin("search")
+        fans = await _fans(strips, self._probes, self.sight, blurred, _FANS_STEPS * step)
+        # A weak trend may be the rest of a direction that is known, so its plain sum counts too.
+        plain = _Scouts(fans, np.full(fans.width, found.frame.values[-1]))
+        scouts = [plain] if self.kept and self.sight.trends else []
+        if blurred or any(each.most > found.frame.values[-1] for each in self.sight.trends):
+            scouts = await _refined(strips, fans, found.frame, step) + scouts
+        if scouts:
+            found = await _merged(strips, found, scouts, step)
+            await self._look(found, step if self.kept else _FIRST_STEPS * step)
+        # What the scouts could hear is now among the directions or under them. Other rises may be
+        # the spares that they have displaced.
+        left = [
+            each
+            for each in self.sight.trends * bool(self.kept)
+            if (each.least if _is_audible(each, step) else each.most) > self._weakest(found)
+        ]
+        self.sight = self.sight._replace(trends=left, blurred=0)
+        self.kept = self.kept if left else self.sight.now
+        return found
+
+    async def _look(self, found: Estimate, exposure: float) -> None:
+        self.sight = await lookout.look(
+            self._strips, self._probes, found.frame, self.kept, exposure
+        )
+
+    def _weakest(self, found: Estimate) -> float:
+        return float(found.frame.values[self._strips.k - 1])
+
+    def _notable(self, found: Estimate) -> list[Trend]:
+        """Those that may top a component, or add much to one."""
+        weakest, whole = self._weakest(found), found.frame.values[: self._strips.k].sum()
+        return [
+            each
+            for each in self.sight.trends
+            if max(each.most - weakest, each.rise - RISE * weakest if self.kept else 0)
+            > self._worth * whole
+        ]
+
+
+class _Scouts(NamedTuple):
+    """Directions, and about their sums of squares outside a frame."""
+
+    w: Block
+    values: Array
+
+
+def _is_audible(trend: Trend, step: float) -> bool:
+    return trend.rows * math.sqrt(_FANS_STEPS * step) > _AUDIBLE
+
+
+async def _refined(strips: Strips, w: Block, frame: Frame, exposure: float) -> list[_Scouts]:
+    """Directions outside the frame, unless none is as strong as its last spare."""
+    level, least = frame.values[strips.k - 1], frame.values[-1]
+    values, last = np.zeros(w.width), False
+    for number in range(_MOST_PASSES):
+        scouts, _ = await estimate.framed(strips, w, np.full(w.width, level), frame)
+        earlier = values
+        w, values = await _stepped(strips, scouts, frame, exposure * (_LAST_STEPS if last else 1))
+        if last:
+            return [_Scouts(w, values.clip(least))]
+        hopes = values + (values - earlier).clip(0)
+        if not (count := np.flatnonzero(hopes > least).max(initial=-1) + 1):
+            break
+        last = number == _MOST_PASSES - 2 or not (values > _CLIMBING * earlier)[:count].any()
+        w, values = mixed([w], np.eye(w.width, count)), values[:count]
+    return []
+
+
+async def _fans(
+    strips: Strips, probes: Probes, sight: Sight, blurred: bool, exposure: float
+) -> Block:
+    """The sum of each trend's fans. If some items' masses have surely risen, that rise too."""
+    mixes = [each.along for each in sight.trends]
+    if blurred:
+        mixes += list(sight.leads.T)
+    room = min(MOST_TRENDS, strips.job.columns - strips.m)
+    along = np.column_stack(mixes[:room])
+    width, news = along.shape[1], strips.items.news
+    # A pass sets its rounding by the length of the sum, which is taken to be that of one long row.
+    length = strips.shape.long
+
+    def weights(_: int, scores: Array) -> Array:
+        cosines = (
+            combine([lambda: scores], along) * reciprocal(bounded.row_lengths(scores))[:, None]
+        )
+        own = (abs(cosines) * math.sqrt(PROBES) - _FAN).clip(0) / (_SURE_FAN - _FAN)
+        return np.asarray(np.copysign(own, cosines) * (length / strips.n), np.float32)
+
+    def starts(strip: int, fans: Array, blind: Array) -> Array:
+        """A trend without fans starts from its probes."""
+        both = np.column_stack([fans / length + blind, strips.of(news, strip) / (news.max() or 1)])
+        return both[:, :count].astype(np.float32)
+
+    blind = mixed([probes.w], along * math.sqrt(PROBES / strips.job.columns))
+    values = np.full(width, length * length / strips.n)
+    fans = Frame([blind], [mapped(width, weights, sight.scores)], np.eye(width), values)
+    product = await passes.product(
+        strips, fans, Dose(exposure, exposure, width, cap=strips.shape.reach)
+    )
+    sums = mixed([blind, product.rest], np.vstack([product.inside, np.eye(width)]))
+    sums = await _shrunk(strips, sums, product.variances)
+    product.rest.drop()
+    count = min(width + (strips.items.surge > 0 and strips.job.layout.inherited > 0), room)
+    return mapped(count, starts, sums, blind)
+
+
+async def _shrunk(strips: Strips, sums: Block, variances: Callable[[int], Array]) -> Block:
+    """Less what noise explains. Each trend has few items, so every value is judged by itself."""
+
+    def ratios(strip: int, sums: Array) -> list[tuple[Array, Array]]:
+        squares = np.square(sums, dtype=np.float64) / variances(strip)
+        return [(column, strips.of(strips.groups, strip)) for column in squares.T]
+
+    def census(strip: int, sums: Array) -> Array:
+        return np.array([shrink.census(*each) for each in ratios(strip, sums)])
+
+    def shrunk(strip: int, sums: Array) -> Array:
+        shares = [own.share(*each) for own, each in zip(signals, ratios(strip, sums), strict=True)]
+        return np.asarray(sums * np.column_stack(shares), np.float32)
+
+    counts = await strips.sum(census, sums)
+    signals = await strips.site.compute(lambda: [shrink.Posterior.of(own, 1) for own in counts])
+    return mapped(sums.width, shrunk, sums)
+
+
+async def _cap(strips: Strips, scouts: Frame, exposure: float) -> tuple[float, float]:
+    """For a pass of that exposure, and the share of the scouts' variance that it leaves."""
+    shape, white = strips.shape, scouts.white(strips.n)
+
+    def size(_: int, z: Array, sizes: Array) -> Array:
+        reach = strips.lines.reach(sizes, shape.breadth, shape.least)
+        return np.asarray(bounded.row_lengths(z)[:, None] * np.c_[reach, np.ones(len(z))])
+
+    def cost(caps: Array) -> Array:
+        return strips.noise_cost(strips.noise(caps, exposure), scouts.values)
+
+    sized, name = mapped(2, size, white, strips.lines.sizes), strips.name("caps")
+    parts, lengths = await histograms(strips.outlet, name, strips.shards, sized, _CAPS * exposure)
+    if not parts.counts.any():
+        return shape.reach * math.sqrt(white.width), 1.0
+    return passes.cheapest(parts, parts.power(lengths), cost, _BIAS)
+
+
+async def _stepped(
+    strips: Strips, scouts: Frame, frame: Frame, exposure: float
+) -> tuple[Block, Array]:
+    """The scouts after one more pass, and their sums of squares before it, the largest first."""
+    width, (cap, kept) = len(scouts.values), await _cap(strips, scouts, exposure)
+    dose = Dose((1 - _CAPS) * exposure, exposure, width, cap=cap)
+    product = await passes.product(strips, scouts, dose)
+    blocks = [scouts.w, frame.w, product.rest]
+    along = await strips.sum(lambda _, a, b, c: inner(np.hstack([a, b]), c.astype("f4")), *blocks)
+    product.rest.drop()
+    unit, inside = math.sqrt(scouts.values[0] / strips.n) / kept, product.inside + along[:width]
+    values, turn = (a[..., ::-1] for a in np.linalg.eigh((inside + inside.T) * (unit / 2)))
+    values = values.clip(scouts.values[0] * _LEAST_VALUE)
+
+    def stepped(strip: int, w: Array, residuals: Array) -> Array:
+        """An item's own spread would only slow the step."""
+        shift = np.minimum(strips.of(strips.spreads, strip)[:, None], values / 2)
+        return np.asarray(w + residuals * (unit / (values - shift)), np.float32)
+
+    residuals = mixed(blocks, np.vstack([-along, np.eye(width)]) @ turn)
+    residuals = await _shrunk(strips, residuals, product.variances)
+    w = strips.kept(mapped(width, stepped, mixed([scouts.w], turn), residuals))
+    await strips.made(w)
+    scouts.drop()
+    return w, values
+
+
+async def _merged(
+    strips: Strips, old: Estimate, scouts: list[_Scouts], exposure: float
+) -> Estimate:
+    """The best directions of both."""
+    m, a, values = strips.m, old.frame, np.concatenate([each.values for each in scouts])
+    w = mixed([each.w for each in scouts], np.eye(len(values)))
+    b, _ = await estimate.framed(strips, w, values, a)
+    mix = np.pad(a.mix, [(0, size) for size in b.mix.shape])
+    mix[len(a.mix) :, m:] = b.mix
+    both = Frame(a.strips + b.strips, a.scores + b.scores, mix, np.r_[a.values, b.values])
+    found = await gram.ritz(strips, both, m, exposure)
+    values = estimate.floored(strips, found.values[:m], strips.k)
+    order = estimate.beside_noise(found.mix[:m, :m], a.values, values)
+    order = np.vstack([order, np.pad(found.mix[m:, :m], ((0, 0), (0, 1)))])
+    step = Step(strips.kept(mixed([old.table, b.w], order)), values, 0, 0)
+    return await estimate.settled(strips, step, True)
