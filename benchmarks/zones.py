@@ -14,7 +14,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from failover import run
+from failover import Run, run
 from jobs import load
 
 from farspan.client.site import Client
@@ -51,9 +51,14 @@ def wait_healthy(federation: Federation) -> None:
         time.sleep(0.5)
 
 
+def rest_s(each: Run) -> float:
+    """From the moment of the fault to the end. What came before it would only add noise."""
+    return each.seconds - each.lost_at_s
+
+
 def measure(federation: Federation, request: JobRequest, repeats: int) -> None:
-    run(federation, request)
-    runs = sorted(run(federation, request) for _ in range(3))
+    late = run(federation, request).rounds - 1
+    runs = sorted((run(federation, request, lambda: None, late) for _ in range(3)), key=rest_s)
     whole = runs[1]
     print(f"no loss: {[round(each.seconds, 1) for each in runs]} s, ", end="")
     print(f"{whole.rounds} rounds of {whole.round_s:.1f} s")
@@ -74,14 +79,14 @@ def measure(federation: Federation, request: JobRequest, repeats: int) -> None:
                     federation,
                     request,
                     lambda: [strike("a", each) for each in names],  # noqa: B023
-                    whole.rounds - 1,
+                    late,
                 )
             finally:
                 ended.set()
         for each in names:
             undo("a", each)
         print(
-            f"{name:8}{hit.seconds - whole.seconds:5.1f} s later, "
+            f"{name:8}{rest_s(hit) - rest_s(whole):5.1f} s later, "
             f"{'same' if hit.digests == whole.digests else 'OTHER'} bits; "
             f"slowest receipt {loader.result():.1f} s",
             flush=True,

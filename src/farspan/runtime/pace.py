@@ -19,12 +19,12 @@ import numpy as np
 from farspan.concurrency import both, together
 from farspan.errors import Unavailable
 from farspan.runtime.calls import BEHIND, PACE, STALLED
-from farspan.runtime.stalls import Stalls
+from farspan.runtime.stalls import TICK_S, Stalls
 from farspan.sitelog.api import Slowness
 from farspan.sitelog.host import Host
 from farspan.transport.api import Method
 
-_LOOK_S = 0.25
+_LOOK_S = 0.5
 _SLOW_PACE = 0.45  # the processors of one site may differ by a factor of two
 _SOUND_PACE = 0.6  # between the two, a verdict stands
 _STALLED_S = 2.0  # lost lately, beyond twice what the peers lost
@@ -39,7 +39,7 @@ _LONGEST_REST_S = 15.0
 _FIRST_HOLD_S = 10.0  # for which a node stays slow at least. It doubles with each relapse.
 _LONGEST_HOLD_S = 640.0
 _RELAPSE_S = 3600.0  # a node that was sound for longer starts afresh
-_RETRIAL_S = 60.0  # of a slow node that shows no sign of recovery
+_RETRIAL_S = 60.0  # of a node whose logged speed stays low
 
 logger = logging.getLogger(__name__)
 
@@ -52,6 +52,7 @@ class PaceWatch:
         self._replay_s = replay_s
         self.stalls = Stalls()
         self._behind = False  # as the leader of a job has found
+        self._tried_speed = math.inf  # that this node had logged when it was last tried
         self._rest_s = _FIRST_REST_S
         self._hold_s = _FIRST_HOLD_S
         self._tried_s = self._slow_s = self._recovered_s = -math.inf  # when each last happened
@@ -63,6 +64,7 @@ class PaceWatch:
         with self.stalls.watched():
             while True:
                 await asyncio.sleep(_LOOK_S)
+                await asyncio.sleep(TICK_S)  # so that a stall which has just ended is noted
                 await self.look()
 
     async def look(self) -> None:
@@ -71,10 +73,11 @@ class PaceWatch:
         if await self._stalls_alone():
             self._declare_slow(Slowness(self.stalls.running_share(), stalls=True))
         elif now_s >= max(self._tried_s + self._rest_s, self._slow_s + self._hold_s):
-            if not slow and (self._behind or self._seems_slow()):
-                await self._try_for_slowness()
-            elif slow and (now_s >= self._tried_s + _RETRIAL_S or not self._seems_slow()):
+            overdue = now_s >= self._tried_s + _RETRIAL_S
+            if slow and (overdue or not self._seems_slow(_SOUND_PACE)):
                 await self._try_for_recovery()
+            elif not slow and (self._behind or self._seems_slower(overdue)):
+                await self._try_for_slowness()
 
     async def _stalls_alone(self) -> bool:
         if (lost_s := self.stalls.lost_s()) < _STALLED_S:
@@ -82,13 +85,19 @@ class PaceWatch:
         peers_s = await self._ask_peers(STALLED)
         return bool(peers_s) and lost_s - 2 * median_high(peers_s) >= _STALLED_S
 
-    def _seems_slow(self) -> bool:
+    def _seems_slow(self, pace: float) -> bool:
         """By the speeds that the nodes have logged, which cost nothing but are rough."""
         log = self._host.log
         speeds = [log.node_info(node).speed for node in self._peers()]
-        return bool(speeds) and log.info.speed < _SOUND_PACE * median_low(speeds)
+        return bool(speeds) and log.info.speed < pace * median_low(speeds)
+
+    def _seems_slower(self, overdue: bool) -> bool:
+        """A speed that trials have just contradicted is no reason for more of them."""
+        fallen = self._host.log.info.speed < _SOUND_PACE * self._tried_speed
+        return (fallen or overdue) and self._seems_slow(_SLOW_PACE)
 
     async def _try_for_slowness(self) -> None:
+        self._tried_speed = self._host.log.info.speed
         over_s = min(self._replay_s(), _LONGEST_EVIDENCE_S)
         if paces := await self._trials(lambda pace: pace < _SLOW_PACE, over_s):
             self._declare_slow(Slowness(median_low(paces)))
@@ -96,7 +105,7 @@ class PaceWatch:
     async def _try_for_recovery(self) -> None:
         if await self._trials(lambda pace: pace > _SOUND_PACE, 0.0) and not self.stalls.lost_s():
             logger.info("this node keeps up with its peers again")
-            self._recovered_s = time.monotonic()
+            self._recovered_s, self._tried_speed = time.monotonic(), math.inf
             self._host.log.declare_slow(None)
 
     def _declare_slow(self, slowness: Slowness) -> None:
