@@ -32,7 +32,7 @@ _FIRST_SHARES = 0.25, 0.1, 0.65  # the same with nothing to compare, where only 
 _MOST_MU_SQUARED = 10  # of a matrix, in which a row of one large value would show its item
 _PROBED_LENGTH = 1.15  # the most that the probes are likely to show of a row, over its length
 _DISTORTION = math.sqrt(2 / PROBES)  # the deviation of a unit vector's square on the probes
-_EDGE = 2.3  # blurs. Chance takes one matrix in a thousand beyond it.
+_EDGE = 2.2  # blurs. Noise takes one matrix in 4,000 beyond it.
 _SURE = 2.5  # deviations
 _SAME = 0.25  # a squared cosine on the probes, from which two spikes are one trend
 _FEWEST_ROWS = 10  # that make an eigenvalue beyond the edge, at a mu of 1
@@ -54,7 +54,7 @@ class Probes:
         return mixed([self.scores, *frame.scores], mix)
 
     async def gram(self, scores: Block, length: float, exposure: float) -> tuple[Array, float]:
-        """Of scores up to that length, and the deviation of its noise."""
+        """Of scores up to that length, and the deviation of its noise off the diagonal."""
         strips, outlet = self._strips, self._strips.outlet
         sums = bounded.squares(strips.site, strips.name("sketch"), strips.shards, scores, length)
         exposure = min(exposure, _MOST_MU_SQUARED / outlet.breadth)
@@ -191,7 +191,6 @@ async def look(
         scores = mapped(PROBES, partial(within, low, high), outside)
         released.append(await probes.gram(scores, math.sqrt(high - low), share * exposure))
     grams, noises = map(np.array, zip(*released, strict=True))
-    noises *= math.sqrt(2)
     unit, earlier = strips.n * strips.scale**2, np.zeros_like(grams)
     kept = (grams[:, *places] / (unit * bound * bound)).astype("<f4").tobytes()
     now = Lookout(long / strips.scale, bound, strips.rows.layout.strip_width, kept)
@@ -210,7 +209,7 @@ async def look(
     )
     leads = np.column_stack([band.vectors[:, rank] for rank in range(3) for band in changes[::-1]])
     blurred = 2 * sum(
-        math.sqrt(max(band.blur**2 - 1.5 * PROBES * noise * noise, 0))
+        math.sqrt(max(band.blur**2 - 3 * PROBES * noise * noise, 0))
         for band, noise in zip(changes[:2], noises, strict=False)
     )
     whole = grams.sum(axis=0), math.hypot(*noises)

@@ -28,8 +28,9 @@ _FIRST_STEPS = 2  # for a first job's last look, which its nights rest on
 _FANS_STEPS = 2  # for the first pass
 _LAST_STEPS = 2  # for the last pass, whose noise stays in the result
 _CAPS = 0.15  # of a pass's exposure, for histograms that show a few dozen fans
-_LEAST_VALUE = 0.1  # of the weakest component: the least that a scout's step is divided by
+_FEW = 50  # fans, which those may miss
 _BIAS = 3.0  # as `passes.BIAS`. A trend in a few long rows needs a high cap.
+_LEAST_VALUE = 0.1  # of the weakest component: the least that a scout's step is divided by
 _MOST_PASSES = 5
 _MOST_SEARCHES = 2
 _FAN = 2.5  # deviations of a row's cosine with a trend, from which it counts at all
@@ -87,7 +88,8 @@ class Watch:
         plain = _Scouts(fans, np.full(fans.width, found.frame.values[-1]))
         scouts = [plain] if self.kept and self.sight.trends else []
         if blurred or any(each.most > found.frame.values[-1] for each in self.sight.trends):
-            scouts = await _refined(strips, fans, found.frame, step) + scouts
+            few = [each.rise / each.rows for each in self._notable(found) if each.rows < _FEW]
+            scouts = await _refined(strips, fans, found.frame, max(few, default=0), step) + scouts
         if scouts:
             found = await _merged(strips, found, scouts, step)
             await self._look(found, step if self.kept else _FIRST_STEPS * step)
@@ -132,14 +134,18 @@ def _is_audible(trend: Trend, step: float) -> bool:
     return trend.rows * math.sqrt(_FANS_STEPS * step) > _AUDIBLE
 
 
-async def _refined(strips: Strips, w: Block, frame: Frame, exposure: float) -> list[_Scouts]:
-    """Directions outside the frame, unless none is as strong as its last spare."""
+async def _refined(
+    strips: Strips, w: Block, frame: Frame, fan: float, exposure: float
+) -> list[_Scouts]:
+    """Directions outside the frame, unless none is as strong as its last spare. See `_cap`."""
     level, least = frame.values[strips.k - 1], frame.values[-1]
     values, last = np.zeros(w.width), False
     for number in range(_MOST_PASSES):
         scouts, _ = await estimate.framed(strips, w, np.full(w.width, level), frame)
         earlier = values
-        w, values = await _stepped(strips, scouts, frame, exposure * (_LAST_STEPS if last else 1))
+        w, values = await _stepped(
+            strips, scouts, frame, fan, exposure * (_LAST_STEPS if last else 1)
+        )
         if last:
             return [_Scouts(w, values.clip(least))]
         hopes = values + (values - earlier).clip(0)
@@ -207,8 +213,11 @@ async def _shrunk(strips: Strips, sums: Block, variances: Callable[[int], Array]
     return mapped(sums.width, shrunk, sums)
 
 
-async def _cap(strips: Strips, scouts: Frame, exposure: float) -> tuple[float, float]:
-    """For a pass of that exposure, and the share of the scouts' variance that it leaves."""
+async def _cap(strips: Strips, scouts: Frame, fan: float, exposure: float) -> tuple[float, float]:
+    """For a pass of that exposure, and the share of the scouts' variance that it leaves.
+
+    It also covers rows of the squared score `fan`, which may be too few for a histogram to show.
+    """
     shape, white = strips.shape, scouts.white(strips.n)
 
     def size(_: int, z: Array, sizes: Array) -> Array:
@@ -220,16 +229,17 @@ async def _cap(strips: Strips, scouts: Frame, exposure: float) -> tuple[float, f
 
     sized, name = mapped(2, size, white, strips.lines.sizes), strips.name("caps")
     parts, lengths = await histograms(strips.outlet, name, strips.shards, sized, _CAPS * exposure)
-    if not parts.counts.any():
-        return shape.reach * math.sqrt(white.width), 1.0
-    return passes.cheapest(parts, parts.power(lengths), cost, _BIAS)
+    cap, kept = shape.reach * math.sqrt(white.width), 1.0
+    if parts.counts.any():
+        cap, kept = passes.cheapest(parts, parts.power(lengths), cost, _BIAS)
+    return max((cap, kept), (shape.reach * math.sqrt(fan * strips.n / scouts.values[0]), 1.0))
 
 
 async def _stepped(
-    strips: Strips, scouts: Frame, frame: Frame, exposure: float
+    strips: Strips, scouts: Frame, frame: Frame, fan: float, exposure: float
 ) -> tuple[Block, Array]:
     """The scouts after one more pass, and their sums of squares before it, the largest first."""
-    width, (cap, kept) = len(scouts.values), await _cap(strips, scouts, exposure)
+    width, (cap, kept) = len(scouts.values), await _cap(strips, scouts, fan, exposure)
     dose = Dose((1 - _CAPS) * exposure, exposure, width, cap=cap)
     product = await passes.product(strips, scouts, dose)
     blocks = [scouts.w, frame.w, product.rest]
