@@ -1,26 +1,31 @@
 """Every site names the site that a job really waits for, and the cause."""
 
+import asyncio
+
 import pytest
 
+from farspan.border.messages import MessageName
 from farspan.errors import Refused, Unavailable
 from farspan.failpoints import Faults, arm
-from farspan.jobs import holdups
-from tests.jobs.stage import SITES, on_stage
+from farspan.jobs import holdups, roll_call
+from farspan.runtime.order import Progress
+from tests.jobs.stage import SITES, Adder, on_stage
 from tests.support.site import eventually
 
 
 @pytest.fixture(autouse=True)
 def _quickly(monkeypatch):
     monkeypatch.setattr(holdups, "LASTING_S", 0.2)
+    monkeypatch.setattr(roll_call, "LONG_WAIT_S", 0.2)
 
 
-async def all_say(stage, culprit, cause):
+async def all_say(stage, culprit, *expected):
     for site in SITES:
         await eventually(lambda: stage.table(site).find("j"), 60)  # noqa: B023
         while True:
             status = await stage.jobs[site].status("j", 0.1)
             causes = [each.cause for each in status.holdups]
-            if (list(status.waiting_for), causes) == ([culprit], [cause]):
+            if (list(status.waiting_for), causes) == ([culprit], list(expected)):
                 break
 
 
@@ -65,3 +70,34 @@ async def test_a_holdup_is_no_longer_named_once_it_is_over(stage):
     assert not (await stage.jobs["b"].status("j")).holdups
     opened.set()
     await stage.wait()
+
+
+def stall(monkeypatch, **progress_by_site):
+    """Every site then waits for messages of both others, and has the given progress."""
+
+    async def run(engine, order, exchange, on_progress):
+        on_progress(progress_by_site.get(engine.config.site, Progress()))
+        await asyncio.gather(*(exchange.fetch(MessageName("moments", 0, 0, s)) for s in SITES))
+
+    monkeypatch.setattr(Adder, "run", run)
+
+
+@pytest.mark.parametrize("slow", ["a", "c"])
+@on_stage()
+async def test_a_slow_site_is_named_and_not_those_that_wait_for_it(stage, monkeypatch, slow):
+    stall(monkeypatch, **{slow: Progress(working=True)})
+    await stage.submit(deadline_s=600)
+    for site in SITES:
+        await eventually(lambda: (job := stage.table(site).find("j")) and job.plan)  # noqa: B023
+    await all_say(stage, slow)
+    pass_the_deadline()
+    with pytest.raises(Refused, match=rf"waiting for site {slow}\. "):
+        await stage.wait()
+
+
+@on_stage()
+async def test_a_site_without_memory_for_the_job_is_named(stage, monkeypatch):
+    stall(monkeypatch, b=Progress(behind=["other"]))
+    await stage.submit()
+    await all_say(stage, "b", "site b has no memory for it beside other")
+    assert "queue" in [each.kind for each in (await stage.jobs["c"].why("j")).findings]

@@ -2,6 +2,7 @@
 
 import re
 
+from farspan.specs import SolverSettings
 from tests.page.world import SITES, both_policies, in_browser
 from tests.support.waiting import until
 
@@ -85,3 +86,23 @@ async def test_the_answer_of_every_site_has_its_time_and_goes_when_it_is_old(wor
     await ask(page, "As of")
     await page.evaluate("{ const now = performance.now(); performance.now = () => now + 60e3; }")
     await page.shows("#why", "is out of date")
+
+
+@in_browser
+async def test_a_site_that_cannot_report_is_named_for_its_full_disks(world, page):
+    world.federation.slow("far", round_trip_ms=100)
+    world.submit("monday", settings=SolverSettings(rounds=1000), cap_bytes=10**10)
+    until(lambda: (progress := world.jobs.status("monday").progress) and progress.round)
+    pages = {site: world.page_of(site) for site in SITES} | {"far": world.page_of("far", "n2")}
+    world.federation.fill_disk("far")
+    for site in ("home", "near"):
+        await page.open(pages[site])
+        await page.until(
+            "/causesite far (does not answer|is unreachable)/.test(detail.textContent)"
+        )
+        world.says(site, "job status monday", "job monday: waiting for far; site far")
+    await page.open(pages["far"])
+    await page.until("/causeat site far, node n. cannot write/.test(detail.textContent)")
+    await page.screenshot("full-disks")
+    world.pass_the_deadline("home")
+    world.says("near", "job status monday", "with the job waiting for site far (site far")

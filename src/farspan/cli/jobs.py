@@ -28,7 +28,7 @@ from farspan.cli.options import (
 from farspan.cli.units import describe_bytes, parse_seconds
 from farspan.client.jobs import JobsClient
 from farspan.errors import EXIT_HELD_BACK, BadInput, Refused
-from farspan.jobs.api import JobRequest, JobStatus, Prediction, Why, iso_time
+from farspan.jobs.api import NOTICED_WAIT_S, JobRequest, JobStatus, Prediction, Why, iso_time
 
 app = typer.Typer()
 job_app = typer.Typer(help="Compute a model's next version, and watch it.", no_args_is_help=True)
@@ -193,7 +193,9 @@ def describe_state(status: JobStatus) -> str:
 
 
 def _describe_stage(status: JobStatus) -> str:
-    if (status.state == "waiting" or status.holdups) and status.waiting_for:
+    is_late = max(status.waiting_for.values(), default=0) >= NOTICED_WAIT_S
+    is_held_up = status.holdups or (is_late and status.state == "running")
+    if (status.state == "waiting" or is_held_up) and status.waiting_for:
         return f"waiting for {', '.join(status.waiting_for)}"
     if status.state == "running" and (progress := status.progress):
         if progress.phase != "round":

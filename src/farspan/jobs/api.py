@@ -22,6 +22,7 @@ from farspan.versions.api import Loss
 
 DAY_S = 86_400.0
 MAX_WAIT_S = 30.0  # the longest that one request may wait for a job to end
+NOTICED_WAIT_S = 10.0  # from which a wait for another site is shown as a problem
 LIMITS = tuple(
     name
     for name in ModelSpec.__struct_fields__

@@ -12,7 +12,6 @@ from farspan.jobs.calendar import Calendar
 from farspan.jobs.carried_time import TOLERANCE_US
 from farspan.jobs.commands import Command, Date, Decide
 from farspan.jobs.decisions import behind, merged, next_command
-from farspan.jobs.holdups import absences
 from farspan.jobs.participant import MAX_INTERNAL_ERRORS, Participant
 from farspan.jobs.protocol import DELAY_US, DIRECT, Directive, Outcome, Report, Stage, Timing
 from farspan.jobs.site import RETRY_S, SiteServices
@@ -112,7 +111,7 @@ class Decider:
         overdue = self._past_deadline or age_us >= job.definition.allowed_us
         awaited = self._awaited() if overdue else None
         may_start = site.state.may_start(site.name)
-        holdups = absences(site) or self.holdups()
+        holdups = self._participant.roll_call.absences() or self.holdups()
         return next_command(
             job,
             self._reports,
@@ -123,7 +122,7 @@ class Decider:
         )
 
     def _awaited(self) -> list[str]:
-        return sorted(self._participant.waiting_for() or self.laggards())
+        return sorted(self._participant.awaited() or self.laggards())
 
     async def _keep_told(self, peer: str, accepted: Instant) -> None:
         retired = self._site.until(lambda: peer not in self._job.allowances)

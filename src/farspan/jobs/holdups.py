@@ -8,24 +8,11 @@ import asyncio
 import time
 from collections.abc import Callable
 
-from farspan.jobs.api import GOES_ON, Finding
-from farspan.jobs.site import SiteServices
+from farspan.jobs.api import Finding
 
 LASTING_S = 2.0  # shorter waits are a job's ordinary steps
 LONGEST_S = 300.0
 SLOWING = 1.25  # with each report, since the job's byte cap pays for them
-
-
-def absences(site: SiteServices) -> list[Finding]:
-    """The sites that are away. They come before all that the others last said, which may be old.
-
-    A site that reaches none of several others is most likely the one that is away.
-    """
-    away = sorted(site.unreachable())
-    if len(away) == len(site.peers) > 1:
-        cause = f"site {site.name} reaches none of {', '.join(away)}, so it is cut off"
-        return [Finding("site", site.name, f"{cause} unless they are all down", GOES_ON)]
-    return [Finding("site", peer, f"site {peer} is unreachable", GOES_ON) for peer in away]
 
 
 class Holdup:

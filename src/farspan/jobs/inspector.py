@@ -14,6 +14,7 @@ from farspan.jobs.examiner import Examiner, check_nodes
 from farspan.jobs.participant import Participant
 from farspan.jobs.protocol import INSPECT, Inspection, Link
 from farspan.jobs.reach import Reach
+from farspan.jobs.roll_call import IS_WORKING
 from farspan.jobs.runner import JobRunner
 from farspan.jobs.site import SiteServices
 from farspan.jobs.state import Job
@@ -34,6 +35,7 @@ class Inspector:
         self._site = site
         self._runner = runner
         site.serve(INSPECT, self._inspect_for)
+        site.serve(IS_WORKING, self._is_working)
         self._reach = Reach(site)
         Examiner(site.host, site.rows.store.reserves)
 
@@ -76,6 +78,10 @@ class Inspector:
         return replace(
             seen, links=seen.links | {site.name: replace(known, round_trip_s=min(trips_s))}
         )
+
+    async def _is_working(self, _peer: str, name: str) -> bool:
+        participant = self._runner.participants.get(name)
+        return bool(participant and participant.is_working())
 
     async def _inspect_for(self, _peer: str, name: str) -> Inspection:
         site, started_s = self._site, time.monotonic()
@@ -127,7 +133,8 @@ class Inspector:
             if age_s > SLOW_TASK_S and node in live and len(tasks) < len(live) and not stalled:
                 cause = f"node {node} of site {site} has spent {age_s:.0f} s on one task"
                 yield Finding("node", f"{site}/{node}", cause, "Check its load, memory and disk.")
-        yield from filter(None, [participant.error(), participant.obstacle])
+        own = participant.error(), participant.obstacle, participant.lack_of_memory()
+        yield from filter(None, own)
         if job.outcome is None and participant.needs_bytes > job.allowances[site]:
             cause = f"site {site} has used its share of the byte cap, and asks the home for more"
             yield Finding("bytes", site, cause, "The job is refused if the cap has no more room.")

@@ -24,9 +24,10 @@ from farspan.jobs.commands import Follow, Promise, Withdraw
 from farspan.jobs.cutting import make_cut
 from farspan.jobs.decisions import deadline_outcome
 from farspan.jobs.history_sync import HistorySync
-from farspan.jobs.holdups import Holdup, absences
+from farspan.jobs.holdups import Holdup
 from farspan.jobs.planning import worth_measuring
 from farspan.jobs.protocol import RECALL, REPORT, Capacity, Outcome, Report, Stage, Timing
+from farspan.jobs.roll_call import RollCall
 from farspan.jobs.site import RETRY_S, SiteServices
 from farspan.jobs.state import Job
 from farspan.runtime.order import Order, Progress
@@ -70,6 +71,7 @@ class Participant:
         self._since_s = time.monotonic()
         self.trouble: str | None = None  # the error that it is trying again after
         self.holdup = Holdup(self._look_for_holdup)
+        self.roll_call = RollCall(site, name, self.waiting_for)
         self._timing = Timing(0, None)  # the home's latest
         self.decision_shared = not self._at_home or not site.peers
         """Whether a second site is known to have the decision."""
@@ -108,6 +110,20 @@ class Participant:
         """The sites whose messages are overdue, in seconds."""
         return self.exchange.waiting_for() if self.exchange else {}
 
+    def is_working(self) -> bool:
+        return bool(self.doing == "computing" and self.progress and self.progress.working)
+
+    def awaited(self) -> dict[str, float]:
+        """As `waiting_for`, but without the sites that are known only to wait too."""
+        return self.roll_call.awaited(self.is_working())
+
+    def lack_of_memory(self) -> Finding | None:
+        if not (self.doing == "computing" and self.progress and self.progress.behind):
+            return None
+        site, ahead = self._site.name, ", ".join(self.progress.behind)
+        advice = "It goes on by itself. More `memory_bytes` lets more jobs run at once."
+        return Finding("queue", site, f"site {site} has no memory for it beside {ahead}", advice)
+
     def error(self) -> Finding | None:
         """What it is trying again after."""
         site = self._site.name
@@ -117,7 +133,7 @@ class Participant:
         return None
 
     def _look_for_holdup(self) -> Finding | None:
-        return self.obstacle or self.error()
+        return self.obstacle or self.error() or self.lack_of_memory()
 
     def hear(self, timing: Timing) -> None:
         self._timing = max(self._timing, timing, key=lambda each: each.age_us)
@@ -140,7 +156,8 @@ class Participant:
         site = self._site
         if not (self._job.outcome or self._job.presumed):
             ended = site.until(lambda: self._job.outcome or self._job.presumed)
-            await race(self._keep_working(), self.holdup.watch(site.changed.fire), ended)
+            watching = self.holdup.watch(site.changed.fire), self.roll_call.watch()
+            await race(self._keep_working(), *watching, ended)
         if self._job.outcome is None:
             await self._ask_how_it_ended()
         committed = self._job.committed
@@ -269,8 +286,8 @@ class Participant:
         while (left_s := (due_us - site.host.steady().us) / 1e6) > -DEADLINE_GRACE_S:
             await asyncio.sleep(min(left_s + DEADLINE_GRACE_S, 5.0))
         await site.await_check()
-        awaited = sorted(self.waiting_for())
-        holdups = absences(site) or self.holdups()
+        awaited = sorted(self.awaited())
+        holdups = self.roll_call.absences() or self.holdups()
         await site.propose(Withdraw(self._name, deadline_outcome(self._job, awaited, holdups)))
         await site.until(lambda: self._job.outcome)
 

@@ -2,9 +2,9 @@
 
 from farspan.jobs.api import Account, Finding, JobState, JobStatus
 from farspan.jobs.decider import Decider
-from farspan.jobs.holdups import absences
 from farspan.jobs.participant import Participant
 from farspan.jobs.protocol import Stage
+from farspan.jobs.roll_call import own_trouble
 from farspan.jobs.site import SiteServices
 from farspan.jobs.state import Job
 from farspan.jobs.transitions import KEPT_JOBS
@@ -42,7 +42,7 @@ def status_of(
         plan=job.plan,
         progress=participant.progress if participant else None,
         waiting_for=_waiting_for(site, job, participant, decider) if participant else {},
-        holdups=_holdups(site, job, participant, decider) if participant else [],
+        holdups=_holdups(site, job, participant, decider),
         sent_bytes=sum(sent.values()),
         seconds=account.seconds if account else None,
         wan_bytes=account.wan_bytes if account else None,
@@ -66,7 +66,7 @@ def _state(
     if job.outcome is None:
         if job.plan is None:
             return "queued" if decider and not decider.laggards() else "waiting"
-        if participant and site.unreachable():
+        if participant.roll_call.absences() if participant else own_trouble(site):
             return "waiting"
         return "committing" if job.promised else "running"
     on_its_way = definition.job in site.state.open or site.state.lacks_version(job)
@@ -80,14 +80,15 @@ def _state(
 def _waiting_for(
     site: SiteServices, job: Job, participant: Participant, decider: Decider | None
 ) -> dict[str, float]:
-    waits = participant.waiting_for()
+    waits = participant.awaited()
     if job.plan is None or job.outcome or participant.stage >= Stage.HELD:
         # No message is due: the home waits for the sites' reports, and they wait for the home.
         awaited = decider.laggards() if decider else [] if job.account else [job.definition.home]
         waits = dict.fromkeys(awaited, participant.idle_s())
     away = site.unreachable()
-    if away and job.outcome is None:  # whoever else is late waits for those too
-        return {each.subject: max(waits.values(), default=0.0) for each in absences(site)}
+    absences = participant.roll_call.absences()
+    if absences and job.outcome is None:  # whoever else is late waits for those too
+        return {each.subject: max(waits.values(), default=0.0) for each in absences}
     if holdups := _holdups(site, job, participant, decider):  # likewise
         wait_s = max([participant.holdup.age_s(), *waits.values()])
         waits = {each.subject: wait_s for each in holdups}
@@ -95,11 +96,14 @@ def _waiting_for(
 
 
 def _holdups(
-    site: SiteServices, job: Job, participant: Participant, decider: Decider | None
+    site: SiteServices, job: Job, participant: Participant | None, decider: Decider | None
 ) -> list[Finding]:
     if job.outcome:
         return []
-    return absences(site) or (list(decider.holdups()) if decider else participant.holdups())
+    if participant is None:
+        return own_trouble(site)
+    reported = list(decider.holdups()) if decider else participant.holdups()
+    return participant.roll_call.absences() or reported
 
 
 def setbacks(site: SiteServices) -> dict[str, JobStatus | None]:

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from farspan.jobs.api import iso_time, loss_finding
+from farspan.jobs.api import NOTICED_WAIT_S, iso_time, loss_finding
 from farspan.jobs.checkup import parted
 from farspan.node.status_api import NodeStatus, Problem, SiteStatus
 from farspan.placement import MIN_COPIES, Placement
@@ -10,7 +10,6 @@ from farspan.placement import MIN_COPIES, Placement
 LOW_DISK_BYTES = 2**30
 CERTIFICATE_NOTICE_DAYS = 30
 CLOCK_NOTICE_S = 5.0
-JOB_WAIT_NOTICE_S = 10.0
 NIGHTS_NOTICE = 30
 HUNG_WRITE_S = 5.0
 STALLED_RESUMES = 3
@@ -252,7 +251,7 @@ def _of_jobs(status: SiteStatus) -> Iterator[Problem]:
                 f"{subject} has resumed {times} times and got no further: {job.progress.trouble}"
             )
             yield Problem("critical", subject, cause, advice)
-        if waits := {site: s for site, s in job.waiting_for.items() if s >= JOB_WAIT_NOTICE_S}:
+        if waits := {site: s for site, s in job.waiting_for.items() if s >= NOTICED_WAIT_S}:
             cause = f"{subject} has waited {max(waits.values()):.0f} s for {', '.join(waits)}"
             if job.holdups:
                 cause += f": {'; '.join(each.cause for each in job.holdups)}"

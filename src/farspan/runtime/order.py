@@ -50,6 +50,7 @@ class Progress(Struct, kw_only=True):
     trouble: str | None = None  # why the last attempt ended, until the next one gets going
     resumed: int = 0  # attempts that have ended since the job last reached a new phase
     left_out: list[str] = field(default_factory=list)  # live nodes that the work goes round
+    working: bool = False  # whether any node was computing at the last look
     behind: list[str] = field(default_factory=list)  # the jobs whose memory it waits for
     waiting_on_nodes: dict[str, float] = field(default_factory=dict)  # oldest task's age, seconds
     timeline: list[RoundTimes] = field(default_factory=list)

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Callable
+from copy import copy
 
 from msgspec import Struct, msgpack
 
@@ -127,7 +128,10 @@ class Timeline:
 
     def tick(self, clocks: list[Clock] | None = None) -> None:
         """Charge the time since the last tick to the current phase, and report."""
-        self._clocks = clocks or self._clocks
+        if clocks:
+            has_computed = [c.compute_s for c in clocks] != [c.compute_s for c in self._clocks]
+            self.progress.working = has_computed or any(clock.computing for clock in clocks)
+            self._clocks = [copy(clock) for clock in clocks]  # the leader's own runs on
         now, times = self._totals(), self._current
         wall_s, compute_s, disk_s, network_s, sent = (
             a - b for a, b in zip(now, self._last, strict=True)

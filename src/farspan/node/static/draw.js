@@ -12,6 +12,7 @@ const WAITS = [
   "other site",
   "event loop",
   "replay",
+  "other jobs",
   "unexplained",
 ];
 

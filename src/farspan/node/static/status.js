@@ -6,6 +6,7 @@ const POLL_MS = 2000;
 const TIMEOUT_MS = 10000;
 const ANSWER_MS = 60000;
 const NODE_STATES = ["up", "draining", "not ready", "down"];
+const NOTICED_WAIT_S = 10;
 const LINKS_WITHIN_S = 10;
 const NOT_MEASURED = "not measured";
 const NOISY = "Each round's figure has privacy's noise in it, so small gains and losses mean nothing.";
@@ -96,7 +97,10 @@ function drawLinks() {
   fill("links", table(header, rows, "This is the only site."));
 }
 
-const isWaiting = (job) => job.state === "waiting" || job.holdups.length > 0;
+const isWaiting = (job) =>
+  job.state === "waiting" ||
+  job.holdups.length > 0 ||
+  (job.state === "running" && Math.max(...Object.values(job.waiting_for)) >= NOTICED_WAIT_S);
 
 function jobState(job) {
   if (job.held_back.length) return "held back";
