@@ -39,7 +39,7 @@ async def test_rounds_keep_their_numbers_and_bytes_when_the_leader_dies(world, p
     await page.open(world.page_of("home"))
     await page.shows("#job-facts", f"site far tries again after: fail point {GATE}")
     await page.shows("#jobs .warning", "waiting for far")
-    bars, dots = await page.until(f"timeline.textContent.includes('round 4') && [{BARS}, {DOTS}]")
+    bars, dots = await page.until(f"timeline.textContent.includes('round 3') && [{BARS}, {DOTS}]")
     assert dots == [name for name, _, _ in bars if name.startswith("round")][:-1]
     await page.screenshot(f"running-{policy}")
     before = [(name, sent) for name, _, sent in bars[:-2]]

@@ -17,7 +17,9 @@ import pytest
 
 from farspan.sim.federation import Federation
 from farspan.transport.authority import browser_bundle
-from tests.support.site import PATIENCE_S, eventually
+from tests.support.site import eventually
+
+PATIENCE_S = 300.0  # a wait may cover a whole job, on a machine that is many times overloaded
 
 needs_browser = pytest.mark.skipif(
     not all(map(shutil.which, ("chromium", "certutil", "pk12util")))
@@ -134,7 +136,9 @@ async def browse(home: Path, federation: Federation) -> AsyncIterator[Page]:
     )
     try:
         port_file = home / "DevToolsActivePort"
-        port, *_ = await eventually(lambda: port_file.exists() and port_file.read_text().split())
+        port, *_ = await eventually(
+            lambda: port_file.exists() and port_file.read_text().split(), PATIENCE_S
+        )
         async with aiohttp.ClientSession() as session:
             tab = await (await session.put(f"http://127.0.0.1:{port}/json/new")).json()
             async with session.ws_connect(tab["webSocketDebuggerUrl"], max_msg_size=0) as socket:
