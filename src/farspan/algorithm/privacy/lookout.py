@@ -77,7 +77,7 @@ class Sight(NamedTuple):
 
     now: Lookout
     trends: list[Trend]  # since the last search, or ever if there was none
-    standing: Array  # the sums of squares of directions that stand out, whether or not they rose
+    standing: Array  # what the longest rows alone have along some directions, risen or not
     leads: Array  # mixes of the probes that have risen most, whether or not they stand out
     blurred: float  # a rise that other changes may hide
     scores: Block  # as by `Probes.outside`
@@ -148,17 +148,17 @@ def _trends(
     return found[:MOST_TRENDS]
 
 
-def _standing(gram: Array, noise: float, earlier: Array, blurs: float) -> Array:
-    """The strengths of what stands out of a matrix by itself, less so many blurs.
+def _standing(gram: Array, noise: float, earlier: Array) -> Array:
+    """The strengths of what stands out of a matrix by itself.
 
     The last search had less noise than a night, so what it saw counts unless it has surely shrunk.
     """
     now, then = _Spectrum.of(gram, noise), _Spectrum.of(earlier, 0)
     known = [
-        min(strength, now.along(mix) + _SURE * _DISTORTION * now.blur) - blurs * then.blur
+        min(strength, now.along(mix) + _SURE * _DISTORTION * now.blur)
         for strength, mix in zip(then.spikes(), then.vectors.T, strict=False)
     ]
-    return np.asarray(np.maximum(ranked(now.spikes() - blurs * now.blur), ranked(known)))
+    return np.asarray(np.maximum(ranked(now.spikes()), ranked(known)))
 
 
 def ranked(strengths: Iterable[float]) -> Array:
@@ -202,11 +202,7 @@ async def look(
     trends = _trends(
         changes, np.diff(edges), _Spectrum.of(earlier.sum(axis=0), 0), frame.values[-1]
     )
-    # Usual rows have many directions near the spares, which together stand out by two blurs.
-    standing = np.maximum(
-        _standing(grams[-1], noises[-1], earlier[-1], 0),
-        _standing(grams[:-1].sum(axis=0), math.hypot(*noises[:-1]), earlier[:-1].sum(axis=0), 2),
-    )
+    standing = _standing(grams[-1], noises[-1], earlier[-1])
     leads = np.column_stack([band.vectors[:, rank] for rank in range(3) for band in changes[::-1]])
     blurred = 2 * sum(
         math.sqrt(max(band.blur**2 - 3 * PROBES * noise * noise, 0))
