@@ -37,14 +37,14 @@ def stack_of(seen, rows, sought, present, mean, joining, redraws):
         gains = (lines * exact).sum(axis=0) / np.square(exact).sum(axis=0)
         rare = np.argsort(-mean)[: np.count_nonzero(mean > 0)][len(mean) // 10 :]
         unit = np.sqrt(np.square(lines - exact * gains)[rare].mean(axis=0)) + 1e-30
-        weights = np.ones((len(z), 1), np.float32)
         lines = lines + np.outer(mean, ((z - shift) * gains).sum(axis=0))
     else:
-        unit, weights = seen.sigma, seen.weights(rows, (z - shift) * gains)
-        own = own * np.sqrt(seen.weights(sought, own * gains))
+        unit, rows = seen.sigma, seen.counted(rows, (z - shift) * gains)
+        kept, whole = (abs(a).sum(axis=1) for a in (seen.counted(sought, own * gains), sought))
+        own = own * np.sqrt(kept / whole.clip(1e-30))[:, None]
     crossing = 1 if seen.scales is None else np.isfinite(seen.scales)[:, None]
-    lines = (lines + (rows.T @ weights) * (shift * gains)) * crossing
-    clean = rows.T @ (weights * z * gains) * crossing if redraws else lines[:0]
+    lines = (lines + rows.sum(axis=0)[:, None] * (shift * gains)) * crossing
+    clean = rows.T @ (z * gains) * crossing if redraws else lines[:0]
     stale, shown = w[: len(w) * joining] * STALE, gains * present
     fields = stale, w * shown, lines, clean, own * shown
     return Stack(*((a / unit).astype("f4") for a in fields), np.eye(w.shape[1], dtype="f4"))

@@ -14,13 +14,13 @@ from typing import NamedTuple
 from unittest.mock import patch
 
 import numpy as np
+import scipy.sparse as sp
 
 from farspan.algorithm.privacy import bounded, gram, lookout, passes, price, release
 from farspan.border.messages import CROSSING_KINDS
 from farspan.dataflow.blocks import mixed
 from farspan.dataflow.messages import Message
 from farspan.dataflow.site import Address
-from farspan.kernels.lengths import peaks, squared_lengths
 from farspan.sim import inprocess
 from farspan.sums.coded import CodedSum
 
@@ -42,16 +42,18 @@ class Seen(NamedTuple):
     breadth: float = np.inf  # as in `strips.Shape`
     least: float = 1
     short: float = 1  # as in `bounded.Lines.capped`
+    cuts: bool = False  # as in `bounded.Lines`
 
-    def weights(self, rows, scores):
-        """For how much each row counted, as a column."""
-        values = rows.data / (1 if self.scales is None else self.scales[rows.indices])
-        spread = np.sqrt(squared_lengths(rows.indptr, values) / self.breadth)
-        reach = np.maximum(spread, peaks(rows.indptr, values)).clip(self.least)
-        largest = peaks(rows.indptr, rows.data).clip(1e-15)
-        entries = squared_lengths(rows.indptr, rows.data) / np.square(largest)
-        reach = reach * np.sqrt(self.short / entries.clip(1, self.short))
-        return (1 / (np.linalg.norm(scores, axis=1) * reach).clip(1))[:, None].astype("f4")
+    def counted(self, rows, scores):
+        """The rows as they were scaled down and cut."""
+        scales = np.ones(rows.shape[1]) if self.scales is None else self.scales
+        sizes = bounded.row_sizes((rows.indptr, rows.indices, rows.data), scales, self.cuts)
+        most = bounded.cap_share(sizes, self.short) / np.linalg.norm(scores, axis=1).clip(1e-30)
+        reach = bounded.Lines.reach(sizes, self.breadth, self.least, bounded.LOWEST)
+        own = sp.csr_array(rows * np.minimum(most / reach, 1)[:, None])
+        most = np.repeat(most, np.diff(own.indptr)) * scales[own.indices]
+        own.data = own.data.clip(-most, most)
+        return own.astype("f4")
 
 
 class Heard:
@@ -138,7 +140,7 @@ class Watcher:
             lines, shape, scale = np.zeros_like(w), strips.shape, strips.scale
             lines[np.isfinite(strips.scales)] = heard.values / cap
             gains = (scale * scale / np.sqrt(frame.values / strips.n) / cap).astype("f4")
-            sizes = strips.scales, shape.breadth, shape.least / scale, short
+            sizes = strips.scales, shape.breadth, shape.least / scale, short, strips.lines.cuts
             return Seen(w, lines, gains, heard.variance**0.5 / cap, heard.masked, *sizes)
 
         def note(heard, sums):

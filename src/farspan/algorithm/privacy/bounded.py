@@ -11,21 +11,28 @@ from functools import partial
 from typing import NamedTuple
 
 import numpy as np
+import scipy.sparse as sp
 
 from farspan.algorithm import moments
 from farspan.algorithm.layout import Layout
 from farspan.algorithm.rows import Rows
-from farspan.arrays import Array
-from farspan.dataflow.blocks import Block, Deferred, cached, inner
+from farspan.arrays import Array, reciprocal, row_of_each_entry
+from farspan.dataflow.blocks import Block, Deferred, cached, inner, mapped
 from farspan.dataflow.parts import Parts, on_every_node, total
 from farspan.dataflow.site import Arrays, Site
-from farspan.kernels import products
+from farspan.kernels import compact, products
 from farspan.kernels.lengths import peaks, squared_lengths
 
 # An entry has up to 23 bits once it is centred, a score 14, and a shard 2 ** 16 rows. So float64
 # holds every partial sum of a shard exactly.
 _ENTRY_BITS, _SCORE_BITS = 22, 14
 _CHUNK_ROWS = 2048
+_WIDE = 32  # items for each direction. With fewer, cutting values biases more than it saves.
+_FEWEST_SPARES = 8
+_MOST_CUT = 2**27  # entries. With more, cutting values would take long.
+_MILD_RANGE = 10  # of a row's largest value over its smallest
+_LEAST_RANGE = 1.001  # the same, so that equal values are treated alike however they are held
+_HIGHEST, _USUAL, LOWEST = 3, 4, 5  # columns of `Lines.sizes`
 
 Entries = tuple[Array, Array, Array]
 """The indptr, indices and values of CSR rows."""
@@ -172,40 +179,62 @@ def item_sums(
     return Sum(part, 2, scales, step, row_bound, value_bound)
 
 
+def row_sizes(rows: Entries, scales: Array, cuts: bool) -> Array:
+    """Each row's length and largest value, and both again over the items' scales.
+
+    Then its usual value over those, and the lowest to which `Lines` may cut its values.
+    """
+    indptr, indices, values = rows
+    length, peak = np.sqrt(squared_lengths(indptr, values)), peaks(indptr, values)
+    scaled = values / scales[indices]
+    usual = lowest = highest = peaks(indptr, scaled)
+    if cuts and values.strides != (0,):
+        each = abs(values).astype(np.float64)
+        smallest = reciprocal(peaks(indptr, reciprocal(each)))
+        mild = (peak > _LEAST_RANGE * smallest) & (peak <= _MILD_RANGE * smallest)
+        lowest = np.where(mild, np.minimum(smallest, highest), highest)
+        cubes = squared_lengths(indptr, each * np.sqrt(each))
+        usual = (highest * cubes * reciprocal(length * length * peak)).clip(lowest, highest)
+    scaled_length = np.sqrt(squared_lengths(indptr, scaled))
+    return np.column_stack([length, peak, scaled_length, highest, usual, lowest])
+
+
 class Lines:
     """Sums of the rows times their scores, with a line for each of some items.
 
     Those are the `places` of each strip, and `scales` has a positive number for each of them and
     infinity for all other items. The rows' entries are multiples of `step`.
+
+    A row that would add more than a cap to a line is scaled down. In a wide catalogue its largest
+    values are first cut, as far as to its smallest one, which keeps far more of a row of small
+    counts. Rows with a wide range of values are only scaled, since cuts would turn them too far.
     """
 
     def __init__(
         self, rows: Rows, places: Callable[[int], Array], scales: Array, step: float
     ) -> None:
         self._rows, self._places, self._scales, self._step = rows, places, scales, step
+        wide = np.isfinite(scales).sum() > _WIDE * (rows.layout.k + _FEWEST_SPARES)
+        self.cuts = bool(wide and rows.columns.entries <= _MOST_CUT)
 
         def measure(tiles: Arrays) -> Array:
-            indptr, indices, values = products.entries(tiles)
-            plain = np.sqrt(squared_lengths(indptr, values)), peaks(indptr, values)
-            values = values / scales[indices]
-            sizes = *plain, np.sqrt(squared_lengths(indptr, values)), peaks(indptr, values)
-            return np.asarray(np.column_stack(sizes) * rows.scale)
+            return row_sizes(products.entries(tiles), scales, self.cuts) * rows.scale
 
         async def part(shard: int) -> Deferred:
             return partial(measure, await rows.tiles(shard))
 
-        self.sizes = cached(rows.site, "sizes of tiles", rows.shard_holders, Block(4, part))
-        """Each row's length and largest value, and both again over the items' scales."""
+        self.sizes = cached(rows.site, "sizes of tiles", rows.shard_holders, Block(6, part))
+        """As by `row_sizes`."""
 
     @staticmethod
-    def reach(sizes: Array, breadth: float, least: float) -> Array:
-        """For each row: scores that are cap / reach long keep it within both bounds of `capped`."""
-        return np.asarray(np.maximum(sizes[:, 2] / math.sqrt(breadth), sizes[:, 3]).clip(least))
+    def reach(sizes: Array, breadth: float, least: float, value: int = _USUAL) -> Array:
+        """For each row: with scores that are cap / reach long, that value just fills the cap."""
+        return np.asarray(np.maximum(sizes[:, 2] / math.sqrt(breadth), sizes[:, value]).clip(least))
 
     def capped(
         self, name: str, scores: Block, cap: float, breadth: float, least: float, short: float = 1
     ) -> tuple[Sum, Block]:
-        """The sum, and the scores as they were scaled down and rounded for it.
+        """The sum, and the scores as it counts them for a row's usual value.
 
         A row x with scores b adds x[j] b to line j. Over the scales, that is at most `cap` in
         each line, and `cap * sqrt(breadth)` in all. No b is longer than `cap / least`.
@@ -215,8 +244,7 @@ class Lines:
 
         def rounded(make: Deferred, sizes: Deferred) -> Array:
             z, own = make(), sizes()
-            most = cap / (self.reach(own, breadth, least) * step)
-            most *= _factors(own[:, 1] * math.sqrt(short), own[:, 0]) if short > 1 else 1
+            most = cap * cap_share(own, short) / (self.reach(own, breadth, least, LOWEST) * step)
             spans = (slice(first, first + _CHUNK_ROWS) for first in range(0, len(z), _CHUNK_ROWS))
             chunks = [_integers(z[span], step, most[span]).astype(np.int16) for span in spans]
             return np.concatenate([np.zeros((0, scores.width), np.int16), *chunks])
@@ -224,27 +252,82 @@ class Lines:
         async def of_shard(shard: int) -> Deferred:
             return partial(rounded, await scores.part(shard), await self.sizes.part(shard))
 
-        async def real(shard: int) -> Deferred:
-            make = await integers.part(shard)
-            return lambda: make() * np.float32(step)
+        def effective(_: int, integers: Array, sizes: Array) -> Array:
+            parts = row_lengths(integers) * step * sizes[:, _USUAL]
+            factors = step * _factors(parts, cap * cap_share(sizes, short))
+            return np.asarray(integers * factors.astype(np.float32)[:, None])
 
         async def part(strip: int) -> Deferred:
-            make = await product.strips.part(strip)
-            return lambda: make()[self._places(strip)]
+            make, cut = await product.strips.part(strip), await excess.part(strip)
+            return lambda: (make() - cut())[self._places(strip)]
 
         def scales(strip: int) -> Array:
             return np.asarray(self._scales[rows.layout.span(strip)][self._places(strip), None])
 
         def drop() -> None:
             integers.drop()
+            excess.drop()
             product.scores.drop()
 
         integers = cached(
             rows.site, f"capped {name}", rows.shard_holders, Block(scores.width, of_shard)
         )
         product = rows.exact_loadings(name, integers, self._step)
+        excess = self._excess(name, integers, cap / step, short)
         sums = Sum(part, scores.width, scales, self._step * step, cap * math.sqrt(breadth), cap)
-        return sums, Block(scores.width, real, drop)
+        return sums, mapped(scores.width, effective, integers, self.sizes)._replace(drop=drop)
+
+    def _excess(self, name: str, scores: Block, cap: float, short: float) -> Block:
+        """By strip: the part of the exact product that comes from values beyond the cap."""
+        rows, site, layout = self._rows, self._rows.site, self._rows.layout
+
+        def beyond(tiles: Arrays, make: Deferred, sizes: Deferred) -> Arrays:
+            """The items in ascending order, the rows, what is cut off, and all rows' scores."""
+            limits = cap * cap_share(sizes(), short) / row_lengths(z := make()).clip(1)
+            if (sizes()[:, _HIGHEST] <= limits).all():
+                return [*np.zeros((3, 0), np.int32), z[:0]]
+            indptr, items, values = products.entries(tiles)
+            row, values = row_of_each_entry(indptr), values * np.float64(rows.scale / self._step)
+            most = np.floor(limits[row] * self._scales[items] / self._step)
+            over = np.flatnonzero(abs(values) > most)
+            over = over[np.argsort(items[over], kind="stable")]
+            cut = np.rint(values[over] - np.copysign(most[over], values[over]))
+            return [items[over], row[over], cut.astype(np.int32), z]
+
+        async def of_shard(shard: int) -> Arrays:
+            inputs = await rows.tiles(shard), await scores.part(shard), await self.sizes.part(shard)
+            return await site.compute(beyond, *inputs)
+
+        def lines(strip: int, shards: list[Arrays]) -> Arrays:
+            span, sums = layout.span(strip), np.zeros((layout.items(strip), scores.width), np.int64)
+            for items, row, cut, z in shards:
+                own = slice(*np.searchsorted(items, [span.start, span.stop]))
+                used, row = np.unique(row[own], return_inverse=True)
+                entries = cut[own].astype(np.int64), (items[own] - span.start, row)
+                sums += sp.csr_array(entries, (len(sums), len(used))) @ z[used].astype(np.int64)
+            return compact.of(sums, scores.width)
+
+        async def on_this_node(strip: int) -> Arrays:
+            return await site.compute(lines, strip, await by_shard.local())
+
+        def add_up(strip: int, parts: list[Arrays]) -> Array:
+            whole = np.zeros((layout.items(strip), scores.width), np.int64)
+            for own in parts:
+                products.add_loadings(whole, own)
+            return whole
+
+        async def part(strip: int) -> Deferred:
+            return partial(add_up, strip, await by_node(strip) if self.cuts else [])
+
+        by_shard = Parts(site, f"excess of {name}", rows.shard_holders, of_shard)
+        by_node = on_every_node(site, f"excess lines of {name}", on_this_node)
+        return Block(scores.width, part, by_shard.drop)
+
+
+def cap_share(sizes: Array, short: float) -> Array:
+    """Of a cap, for each row: less than all if it has fewer than `short` usual values."""
+    usual = sizes[:, 1] * sizes[:, _USUAL] * reciprocal(sizes[:, _HIGHEST])
+    return _factors(usual * math.sqrt(short) * (short > 1), sizes[:, 0])
 
 
 def _factors(sizes: Array, most: Array | float) -> Array:

@@ -12,6 +12,7 @@ import numpy as np
 
 from farspan.algorithm.parent import read_parent
 from farspan.algorithm.privacy import gram, passes, shrink, state
+from farspan.algorithm.privacy.bounded import row_lengths
 from farspan.algorithm.privacy.items import CHURN
 from farspan.algorithm.privacy.passes import Dose, Frame
 from farspan.algorithm.privacy.strips import Strips
@@ -23,8 +24,8 @@ from farspan.specs import MIN_RELIABILITY
 
 _DEPENDENT = 1e-5  # of a direction's square: the least that must lie outside the earlier ones
 _SHIFT = 0.5  # of the weakest value: the most that an item's own spread lengthens its step by
-_LEAST_SHARE = 1e-3  # of a line, so that no direction dies before the last pass
-_OUTSTANDING = 20  # a single value's square over its noise, from which it speaks for itself
+_MOST_GUIDES = 1024
+_GUIDING = 0.25  # of the items, at most
 _LEAST_VALUE = 0.5  # of a direction's last value, or of what its items' spreads give it
 _WIDE_RANGE = 100  # of values, from which directions are rounded finely
 _USEFUL = 0.05  # of a value: the noise on a whole row of a Gram matrix
@@ -130,7 +131,7 @@ def _random(strips: Strips, width: int, strip: int) -> Array:
     return np.asarray(signs * strips.of(strips.favour, strip)[:, None], np.float32)
 
 
-async def fresh(strips: Strips, w: Block, against: Frame | None = None) -> Estimate:
+async def fresh(strips: Strips, w: Block) -> Estimate:
     """From directions of which nothing is known."""
 
     def chance(strip: int, w: Array) -> Array:
@@ -140,7 +141,7 @@ async def fresh(strips: Strips, w: Block, against: Frame | None = None) -> Estim
     def unknown(_: int, w: Array) -> Array:
         return np.column_stack([w, np.full(len(w), state.UNKNOWN, w.dtype)])
 
-    frame, _ = await framed(strips, w, np.ones(w.width), against)
+    frame, _ = await framed(strips, w, np.ones(w.width), None)
     spreads, along = await strips.sum(chance, frame.w)
     values = spreads + strips.n * np.square(along) / 2  # rows differ in length
     frame = frame._replace(values=values.clip(strips.least_value))
@@ -164,7 +165,10 @@ async def first(strips: Strips) -> Estimate:
 
 
 async def inherited(strips: Strips) -> Estimate:
-    """A night begins with its parent's evidence, less that of the rows that items have lost."""
+    """A night begins with its parent's evidence, scaled by the rows that items lost or gained.
+
+    New rows may be of other tastes than the old ones, so their part is as doubtful as it is large.
+    """
     job, n, items = strips.job, strips.n, strips.items
     old = await strips.source.parent_solution()
     values = np.r_[old.explained_variance, old.spare_variances or []][: strips.m]
@@ -173,7 +177,11 @@ async def inherited(strips: Strips) -> Estimate:
 
     def aged(strip: int, table: Array) -> Array:
         left, spreads = strips.of(items.left, strip), strips.of(strips.spreads, strip)
-        table[:, :-1] *= left[:, None]
+        mass, news = strips.of(items.mass, strip), strips.of(items.news, strip)
+        gained = news * (news > items.noise) * reciprocal(np.maximum(mass - news, news))
+        table[:, -1] *= np.square(1 + gained)
+        table[:, -1] += np.square(gained) * _mean_squares(strips, table[:, :-1], values)
+        table[:, :-1] *= (left * (1 + gained))[:, None]
         table[:, :-1] += _SEED * _random(strips, strips.m, strip)
         table[:, -1] += CHURN * np.minimum(spreads, values[0]) / (n * n)
         return table
@@ -287,9 +295,14 @@ async def accelerated(
     return Estimate(table, frame._replace(values=frame.values.clip(values[-1] / 2)))
 
 
-async def settled(
-    strips: Strips, step: Step, last: bool, against: Frame | None = None, base: Frame | None = None
-) -> Estimate:
+def _guiding(strips: Strips) -> Array:
+    """The heaviest items, whose lines are the guides of `shrink.denoised`."""
+    mass = strips.items.mass[crossing := np.flatnonzero(np.isfinite(strips.scales))]
+    count = min(_MOST_GUIDES, int(_GUIDING * len(mass)) + 1)
+    return np.asarray(crossing[np.argsort(-mass, kind="stable")[:count]])
+
+
+async def settled(strips: Strips, step: Step, last: bool, base: Frame | None = None) -> Estimate:
     """The directions that the evidence bears out. The `last` ones have no line of mostly noise."""
     values, m = step.values, len(step.values)
     counted = strips.items.mass > _COUNTED * strips.items.doubts
@@ -298,32 +311,42 @@ async def settled(
         own = _mean_squares(strips, table[:, :-1], values) / table[:, -1].clip(1e-37)
         return own, strips.of(strips.groups, strip)
 
+    def white(table: Array) -> Array:
+        return np.asarray(table[:, :-1] * np.sqrt(values / strips.n))
+
+    def own(strip: int) -> tuple[Array, Array]:
+        """The strip's lines that are guides, and which guides they are."""
+        items = strips.places(strip) + strips.rows.layout.span(strip).start
+        return np.intersect1d(items, guiding, assume_unique=True, return_indices=True)[1:]
+
+    def guides_in(strip: int, table: Array) -> Array:
+        found, (lines, places) = np.zeros((len(guiding), m)), own(strip)
+        found[places] = white(table[lines])
+        return np.asarray(found * reciprocal(row_lengths(found))[:, None])
+
     def shrunk(strip: int, table: Array) -> Array:
-        """An item that belongs to one direction has one large value, which its line would drown."""
-        evidence, seen = table[:, :-1], ratios(strip, table)
-        squares = np.square(evidence) * (values / strips.n) / table[:, -1:].clip(1e-37)
-        alone = 1 - _OUTSTANDING / squares.clip(_OUTSTANDING)
-        shares = np.maximum(signal.share(*seen)[:, None], alone).clip(_LEAST_SHARE)
-        shares = np.sqrt(shares) if strips.loud else shares  # which recommends better
-        cosines = np.maximum(signal.cosine(*seen), alone.max(axis=1))
+        seen, noise = ratios(strip, table), np.sqrt(table[:, -1:].clip(1e-37), dtype=np.float64)
+        lines = (white(table) / noise).astype(np.float32)
+        cosines = np.maximum(signal.cosine(*seen), shrink.standing_out(lines).max(axis=1))
         cosines *= LOUD_COSINE if strips.loud else 1
         cosines = np.minimum(cosines, np.where(strips.of(counted, strip), 1, _UNCOUNTED))
         cosines *= (cosines >= np.float32(MIN_RELIABILITY)) * (
             strips.of(strips.items.left, strip) > 0
         )
-        shares *= cosines[:, None] > 0 if last else 1
-        return np.column_stack([evidence * shares, cosines]).astype(np.float32)
+        lines = shrink.denoised(lines, signal.share(*seen), guides, own(strip))
+        lines *= noise / np.sqrt(values / strips.n) * (cosines[:, None] > 0 if last else 1)
+        return np.column_stack([lines, cosines]).astype(np.float32)
 
     def rescaled(_: int, table: Array, shrunk: Array, w: Array) -> Array:
         evidence = w + combine([lambda: table[:, :-1] - shrunk[:, :-1]], mix)
         return np.column_stack([evidence, table[:, -1] * factor]).astype(np.float32)
 
+    guiding = await strips.site.compute(_guiding, strips)
+    guides = await strips.sum(guides_in, step.table)
     counts = await strips.sum(lambda *a: shrink.census(*ratios(*a)), step.table)
     signal = await strips.site.compute(shrink.Posterior.of, counts, m)
     both = strips.kept(mapped(m + 1, shrunk, step.table))
-    frame, mix = await framed(
-        strips, mapped(m, lambda _, a: a[:, :-1], both), values, against, base
-    )
+    frame, mix = await framed(strips, mapped(m, lambda _, a: a[:, :-1], both), values, None, base)
     # A direction that is all noise would magnify that without end.
     mix = mix[-m:] / (np.sqrt(np.square(mix[-m:]).sum(axis=0)) / _MOST_MAGNIFIED).clip(1)
     factor = float(np.median(np.square(mix.diagonal()))) or 1

@@ -21,7 +21,7 @@ from farspan.dataflow.blocks import Block, combine, mapped, mixed
 # where a usual item's spread nears the components. Where noise is loud, low caps recommend best.
 BIAS, _FLAT_BIAS, _LOUD_BIAS = 0.2, 6.0, 0.01
 _CAPS, _SUMS, _INSIDE = 0.02, 0.02, 0.02  # shares of a pass's exposure
-_LOWEST_CAP = 0.25  # a quantile
+_LOWEST_CAP = 0.02  # a quantile
 SHORT_ROW = 32  # entries. Low caps would show most of shorter rows; see journal/short-rows.md.
 _FREE = 0.05  # of the job's loss: noise that costs less than this is raised
 _CHEAP, _BULKY_CHEAP = 0.1, 4  # the same, of noise that is not worth the bytes of masks
@@ -71,7 +71,6 @@ class Dose(NamedTuple):
     exposure: float
     horizon: float  # the exposure of all passes that are likely to be averaged with it
     judged: int  # how many of the first directions matter
-    bias: float = BIAS
     slack: float = 0.0  # a share of the variance that the directions are likely to miss anyway
     cap: float | None = None  # on the white scores' parts, if the caller has picked one
 
@@ -134,7 +133,7 @@ async def _capped(strips: Strips, frame: Frame, dose: Dose) -> tuple[Block, Arra
     parts, lengths = await histograms(outlet, name, strips.shards, sized, _CAPS * dose.exposure)
     if not parts.counts.any():
         return white, even, shape.reach * math.sqrt(width), 1.0
-    bias = dose.bias + _FLAT_BIAS * min(strips.usual_spread / judged.min(), 0.5)
+    bias = BIAS + _FLAT_BIAS * min(strips.usual_spread / judged.min(), 0.5)
     power, parts = parts.power(lengths), parts.extended(shape.longest * frame.largest(strips))
     cap, kept = cheapest(parts, power, cost, _LOUD_BIAS if strips.loud else bias)
     if strips.loud or (1 - kept) * width < _UNEVEN:
