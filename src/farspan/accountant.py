@@ -19,7 +19,7 @@ DELTA = 1e-8  # of every epsilon that is stated or set
 # A job's first release takes at most this share of its usual exposure, and a whole row's mu squared
 # is at most this many times that. A site can send the second only once all have paid for the first.
 FIRST_SHARE = 0.1
-FIRST_BREADTH = 32
+FIRST_BREADTH = 128
 
 _ROOT_TAU = math.sqrt(math.tau)
 _FAR = 30.0  # deviations; the mass beyond is under 1e-197

@@ -145,6 +145,7 @@ class Quality(Struct, frozen=True, kw_only=True):
     resolved_items: float | None = None  # the share with a reliability of MIN_RELIABILITY or more
     resolved_entries: float | None = None  # the share of all entries that those items have
     variance_error: float | None = None  # private: the most that one may be off, relatively
+    total_variance_error: float | None = None  # the same, of the total variance
     mean_noise: float | None = None  # private: the deviation of an item's mean, with any bias
     shield_entries: int = 0  # these two are only set in versions of release 0.1.0
     shield_cost: float = 0.0

@@ -1,11 +1,15 @@
 """Known issues of a private version's ratings, and of its faint items. The README lists each."""
 
 import numpy as np
+import pytest
 
-from tests.known.test_answers import known
 from tests.privacy.test_figures import private
 from tests.privacy.test_price import generated
 from tests.privacy.test_ratings import cosines
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 @known("the rare items that are published are those that the noise has favoured")

@@ -18,10 +18,6 @@ KNOWN = {
     "the forecast's low end can be a hundredth of the cost": [
         "test_a_hopeless_job_is_refused_for_little_with_a_figure_that_works[4000-0.002]",
     ],
-    "a figure of few rows has much noise": [
-        "test_a_share_of_the_sweep_keeps_its_bound_and_tells_the_truth[2]",
-        "test_regions_of_short_rows_do_not_add_up_to_a_trend",
-    ],
     "ratings do not show all of the components' own error": [
         "test_long_even_rows_of_few_tastes_are_rated_truly",
         "test_short_rows_are_rated_truly[short rows]",
@@ -32,15 +28,6 @@ KNOWN = {
     "where noise drowns most items, short rows count for little, and few items are resolved": [
         "test_faint_lines_of_strong_tastes_are_published_with_true_ratings",
         "test_nights_do_not_lower_ratings_again_and_again",
-    ],
-    "noise gets about 2% of the items that no row has published": [
-        "test_items_that_no_row_has_are_not_published",
-    ],
-    "noise sometimes makes a usual night count its items twice": [
-        "test_usual_nights_send_their_moments_once[apart]",
-    ],
-    "a fall of under about 80 rows is within a night's noise": [
-        "test_erased_users_leave_no_trace_on_items_that_a_few_others_have",
     ],
 }
 

@@ -94,7 +94,7 @@ def test_empty_items_do_not_overshoot_on_a_flat_spectrum():
     result = fit(matrices, 4, policy="private")
     found = trials.outcome("", matrices, result)
     assert found.true < 0.001 and not found.faults()
-    assert result.components[:, 300:].any(axis=0).mean() < 0.1
+    assert result.components[:, 300:].any(axis=0).mean() < 0.02
 
 
 def test_items_that_no_row_has_are_not_published():
@@ -105,7 +105,7 @@ def test_items_that_no_row_has_are_not_published():
     for _ in range(3):
         result = fit(matrices, 16, ANY_COST, policy="private", parent=result, warm=bool(result))
         published = result.components.any(axis=0)
-        assert published[3000:].mean() < 0.02 and published[:3000].mean() > 0.88
+        assert published[3000:].mean() < 0.01 and published[:3000].mean() > 0.88
 
 
 def test_nights_bring_back_items_that_a_first_job_left_at_zero():

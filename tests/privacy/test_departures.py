@@ -80,14 +80,16 @@ def test_items_that_leave_a_few_at_a_time_add_up():
     assert not result.reliability[gone[:4]].any()
 
 
-def test_erased_users_leave_no_trace_on_items_that_a_few_others_have():
-    """Values vary, so the noise on the sums would hide them."""
+def test_the_trace_of_erased_users_on_items_that_a_few_others_have_fades_in_45_nights():
+    """Values vary, so each item's fall is under one deviation of a night's noise."""
     rng, items = np.random.default_rng(0), np.arange(ITEMS - 30, ITEMS)
     sites = thirds(tables.ratings(rng, 9000, 300))
     sites = [sp.hstack([x, sp.random(3000, ITEMS - 300, 0.001, rng=rng)], "csr") for x in sites]
     club = sp.csr_array(np.outer(np.full(40, 2.0), np.isin(np.arange(ITEMS), items)))
     parent = private([sp.vstack([sites[0], club], "csr"), *sites[1:]], 8)
-    night = private(sites, 8, parent)
+    night = parent
+    for _ in range(45):
+        night = private(sites, 8, night)
     assert night.mean[items].mean() < 0.3 * parent.mean[items].mean()
     assert np.median(night.reliability[items]) == 0
 
@@ -139,6 +141,27 @@ def test_a_night_gives_new_items_their_idf():
     sites = [sp.hstack([x, rng.random((x.shape[0], 60)) < 0.005], "csr") for x in sites]
     exact = pooling.inverse_frequency(sp.vstack(sites).sum(axis=0), 12_000)
     assert np.median(abs(private(sites, 4, parent, **how).idf / exact - 1)[2000:]) < 0.15
+
+
+def test_nights_without_spare_exposure_forget_items_by_their_size():
+    result, counts = first("alike"), sp.vstack(rows_of("alike", 0)).sum(axis=0)
+    large, gone = np.flatnonzero((counts > 150) & (counts < 400))[:30], middling("alike")
+    sites = [without(x, np.r_[large, gone]) for x in rows_of("alike", 1)]
+    for _ in range(10):
+        result = private(sites, 8, result, allowance=NOTHING_SPARE)
+        assert not result.reliability[large].any()
+    assert not result.reliability[gone].any() and not result.components[:, gone].any()
+    others = np.delete(first("alike").reliability, np.r_[large, gone]) > 0.5
+    assert (np.delete(result.reliability, np.r_[large, gone])[others] > 0).mean() > 0.98
+
+
+def test_items_that_have_left_are_published_again_when_they_return():
+    gone = np.argsort(-sp.vstack(sites := rows_of("alike", 0)).sum(axis=0))[20:40]
+    result = private([without(x, gone) for x in sites], 8, first("alike"))
+    assert not result.reliability[gone].any()
+    for _ in range(3):
+        result = private(sites, 8, result)
+    assert result.reliability[gone].all()
 
 
 def test_nights_without_spare_exposure_forget_them_in_time():

@@ -5,6 +5,7 @@ import pytest
 import scipy.sparse as sp
 
 from farspan.inputs.generate import Recipe, matrix
+from farspan.report.exact import bounded
 from farspan.sim.inprocess import fit
 from farspan.specs import Allowance, SolverSettings
 from tests.algorithm import sweep, tables
@@ -54,6 +55,15 @@ def test_a_money_column_is_published_and_leaves_the_other_means_alone():
         assert result.reliability[-1] > 0.99 and abs(result.components[0, -1]) > 0.99
         error = abs(result.mean - x.mean(axis=0))
         assert error[:-1].max() < 1 and error[-1] < 4 * result.solution.quality.mean_noise
+
+
+def test_a_money_column_does_not_drown_the_other_means():
+    rng, result = np.random.default_rng(1), None
+    x = tables.beside(tables.ones(rng, 21_000, 60), rng.lognormal(10, 0.4, 21_000).round())
+    for _ in range(3):
+        result = private(thirds(x), 16, result)
+        error = abs(result.mean - bounded([x], result.solution.row_bound)[0].mean(axis=0))
+        assert error[:-1].max() < 0.02 and error[-1] < 4 * result.solution.quality.mean_noise
 
 
 def test_a_huge_allowance_makes_a_bounded_number_of_passes():

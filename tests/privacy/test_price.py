@@ -75,9 +75,9 @@ def test_crowded_rows_need_no_acceptance_cold_or_warm(matrices, policy, expected
         assert_honest(matrices, result)
         pooled = sp.vstack(bounded(matrices, result.solution.row_bound))
         variance = pooled.power(2).mean(axis=0).sum() - np.square(pooled.mean(axis=0)).sum()
-        assert result.solution.total_variance == pytest.approx(variance, rel=0.025)
+        assert result.solution.total_variance == pytest.approx(variance, rel=0.002)
         along = (pooled @ result.components.T).var(axis=0)
-        np.testing.assert_allclose(result.solution.explained_variance, along, rtol=0.1)
+        np.testing.assert_allclose(result.solution.explained_variance, along, rtol=0.01)
 
 
 HARD = {

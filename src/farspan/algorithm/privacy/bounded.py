@@ -83,6 +83,19 @@ def counts(site: Site, name: str, shards: list[int], bins: Block, count: int) ->
     return _small(site, name, shards, [bins], of_shard, (bins.width, count), 1, bins.width**0.5)
 
 
+def vectors(site: Site, name: str, shards: list[int], parts: Block) -> Sum:
+    """The sum of the rows' `parts`, of which those that are longer than 1 are scaled down.
+
+    They are rounded far more finely than in `outer`, since most may be minute beside the bound.
+    """
+    step = math.ldexp(1.0, -_ENTRY_BITS)
+
+    def of_chunk(a: Array) -> Array:
+        return np.asarray(_integers(a, step, np.full(len(a), 1 / step)).sum(axis=0, keepdims=True))
+
+    return _small(site, name, shards, [parts], _by_chunks(of_chunk), (1, parts.width), step, 1)
+
+
 def outer(
     site: Site, name: str, shards: list[int], left: Block, right: Block, bounds: tuple[float, float]
 ) -> Sum:

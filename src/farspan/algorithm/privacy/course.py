@@ -22,6 +22,8 @@ from farspan.specs import (
 
 # Shares of the usual exposure, in a first job and in a night.
 _LOOK, _RITZ, _PRICE = (0.03, 0.12), (0.025, 0.12), (0.015, 0.14)
+_VARIANCES = 0.04, 0.1
+_VARIANCES_SPARE = 0.4, 0.02  # of the spare exposure, if the variances have much noise
 ENOUGH = 0.015  # for each of those in a night
 _FORECAST, _SEARCH, _LEAST_LEFT = 0.01, 0.04, 0.1  # the same; the last is for the passes
 _SPARE = 0.3  # of the spare exposure, for further passes
@@ -56,7 +58,7 @@ class Course:
         self.watch = Watch(strips, self.probes, parent.lookout if parent else None, worth)
         if parent and parent.loud and self.before > _LOUD:
             strips.loud, strips.m = True, strips.k + len(parent.spare_variances or [])
-        self.reserve = self._usual(_LOOK) + self._usual(_RITZ) + self._usual(_PRICE)
+        self.reserve = sum(map(self._usual, [_LOOK, _RITZ, _VARIANCES, _PRICE]))
 
     @property
     def rounds(self) -> list[float]:
@@ -151,13 +153,15 @@ class Course:
         strips = self.strips
         strips.source.begin("price")
         found = await gram.ritz(strips, old.frame, strips.m, boost * self._usual(_RITZ))
+        usual, spare = self._usual(_VARIANCES), self.spare
+        budget = variances.Budget(
+            usual, usual + _VARIANCES_SPARE[self.warm] * spare, usual + spare / 2
+        )
+        found, self.variances = await variances.measured(strips, old.frame, found, budget)
         exposure = boost * self._usual(_PRICE)
         most = min(exposure + _CHECK_SPARE[self.warm] * self.spare, _MOST_CHECK)
         doubt = max(_DOUBT[self.warm], self.before / 5)
         probing = price.Probing(exposure, max(most, exposure), doubt, self.before)
-        self.variances = await variances.measured(
-            strips, old.frame, found, variances.TOTALS * probing.most
-        )
         trace = self.variances.trace
         measured = await price.price(strips, self.probes, old.frame, found, hidden, probing, trace)
         if self.job.settings.rounds is not None:  # the passes may have ended far from their goal

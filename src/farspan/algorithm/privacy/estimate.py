@@ -31,6 +31,7 @@ _WIDE_RANGE = 100  # of values, from which directions are rounded finely
 _USEFUL = 0.05  # of a value: the noise on a whole row of a Gram matrix
 LOUD_COSINE = 0.68  # of a line without noise, if noise drowns most others
 _COUNTED, _UNCOUNTED = 2.5, 0.58  # deviations of a mass, under which no cosine is above that
+_SURE_COSINE = 0.7  # from which a line shows that its item has rows, whatever its mass
 _MOST_MAGNIFIED = 3
 _FLOORS = 0.01, 0.4  # of the components' mean value, and of their least
 _SEED = 1e-4  # the length of the random part of an inherited direction
@@ -328,11 +329,10 @@ async def settled(strips: Strips, step: Step, last: bool, base: Frame | None = N
         seen, noise = ratios(strip, table), np.sqrt(table[:, -1:].clip(1e-37), dtype=np.float64)
         lines = (white(table) / noise).astype(np.float32)
         cosines = np.maximum(signal.cosine(*seen), shrink.standing_out(lines).max(axis=1))
+        cosines *= (cosines > _SURE_COSINE) | ~strips.of(strips.items.unused, strip)
         cosines *= LOUD_COSINE if strips.loud else 1
         cosines = np.minimum(cosines, np.where(strips.of(counted, strip), 1, _UNCOUNTED))
-        cosines *= (cosines >= np.float32(MIN_RELIABILITY)) * (
-            strips.of(strips.items.left, strip) > 0
-        )
+        cosines *= (cosines >= np.float32(MIN_RELIABILITY)) & ~strips.of(strips.items.gone, strip)
         lines = shrink.denoised(lines, signal.share(*seen), guides, own(strip))
         lines *= noise / np.sqrt(values / strips.n) * (cosines[:, None] > 0 if last else 1)
         return np.column_stack([lines, cosines]).astype(np.float32)

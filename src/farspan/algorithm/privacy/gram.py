@@ -29,6 +29,11 @@ class Ritz(NamedTuple):
     cap: float  # on the length of a row's white scores
     centre: Array  # the rows' mean scores, where they stand out of the noise
 
+    def in_order(self, order: Array) -> "Ritz":
+        """With the directions at those places."""
+        fields = self.mix[:, order], self.values[order], self.doubts[order], self.errors[order]
+        return Ritz(*fields, self.noise, self.cap, self.centre)
+
 
 async def ritz(strips: Strips, frame: Frame, known: int, exposure: float) -> Ritz:
     """Only what stands out of the noise moves the first `known` directions and their values."""

@@ -13,7 +13,7 @@ import numpy as np
 
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.parent import read_parent
-from farspan.algorithm.privacy import bounded, shrink, state
+from farspan.algorithm.privacy import absence, bounded, shrink, state
 from farspan.algorithm.privacy.release import Outlet, Route
 from farspan.algorithm.privacy.survey import Survey
 from farspan.arrays import Array, exp, reciprocal
@@ -26,8 +26,10 @@ _IDF_SHARE = 0.06
 CHURN = 0.07  # of what chance gives a figure: the variance of its move in a night
 _MEMORY = 16  # nights, over which a figure's noise averages out
 _MOST_RECOUNT, _RECOUNT_SHARE = 0.18, 0.25  # its exposure, and its share of what a night may spare
-_SURE, _FALLEN, _EMPTY = 5.5, 4, 3  # deviations: of one item among all, of a fall, and of no rows
-_COUNTABLE = 1.5  # deviations. The fall of a smaller mass is mostly noise.
+_SURE = 5.5  # deviations, of one item among all
+_CLEAR = 4  # the same, of a fall and of what is left after it
+_FADED = 1 / 3  # of the mass from which its line was learned. Under it, an item is not published.
+_WATCHED = 2  # deviations of a mass, under which noise alone would often do that
 _RISEN = 0.8  # of an item's mass. Noise seldom takes that so far above the truth.
 _OFF_CENTRE = 0.7  # the mean's share of the rows' squares, from which its columns are centred
 _AWAITED_BANDS = 64
@@ -46,10 +48,39 @@ class Items(NamedTuple):
     news: Array  # how far each mass has risen
     learned: Array  # the mass from which an item's line was learned
     left: Array  # the share of that which it still has, if it has lost most, and else 1
+    odds: Array  # that it has left all rows
+    gone: Array  # whether it seems to have. It is not published then, but may keep its line.
+    unused: Array  # whether its mass is likelier noise than that of some rows
     stated: Array  # whether the parent has kept its line
     full: Array  # the items whose means dwarf all else. Their masses are about those.
     surge: float  # the most that the masses' sure rises may add to one direction's squares
     recounted: float  # the exposure of a second count
+
+    def over(self, units: Array) -> "Items":
+        """With each item's figures divided by its unit. The `noise` is the largest."""
+        return self._replace(
+            mean=self.mean / units,
+            mass=self.mass / units,
+            noise=float(self.noise / units.min()),
+            doubts=self.doubts / units,
+            news=self.news / units,
+            learned=self.learned / units,
+        )
+
+
+class Known(NamedTuple):
+    """A parent's `Items`, for tonight's number of rows. A first job's are zero."""
+
+    mean: Array
+    mass: Array
+    learned: Array
+    odds: Array
+    stated: Array
+    watched: Array  # whether an item is published, or only held back since it may have left
+
+    def times(self, units: Array) -> "Known":
+        """With each item's figures multiplied by its unit."""
+        return Known(self.mean * units, self.mass * units, self.learned * units, *self[3:])
 
 
 class _Seen(NamedTuple):
@@ -88,30 +119,37 @@ async def _seen(
     return await site.compute(signed, await site.each(range(bands), of_band, _AWAITED_BANDS))
 
 
+def _known(old: Array, noise: float, usual_value: float) -> Array:
+    """The variance of tonight's true sums about a parent's."""
+    return np.asarray(noise * noise / _MEMORY + CHURN * usual_value * abs(old))
+
+
 def _gains(seen: Array, old: Array, noise: float, usual_value: float, warm: bool) -> Array:
     """Items that had like sums show together how far theirs have moved."""
-    known = warm * (noise * noise / _MEMORY + CHURN * usual_value * abs(old))
+    known = warm * _known(old, noise, usual_value)
     groups = np.frexp(abs(old) / noise)[1].clip(-3, shrink.GROUPS - 5) + 4
     moved = shrink.shares(np.square(seen - old) / (known + noise * noise), groups * (old != 0))
     return shrink.gains(moved, known, noise * noise)
 
 
-async def of_parent(site: Site, job: Job, source: Source, rows: int) -> list[Array]:
-    """All items' mean, and `state.masses` for so many rows. A first job's are zero."""
+async def of_parent(site: Site, job: Job, source: Source, rows: int) -> Known:
+    """For so many rows."""
     if not job.layout.inherited:
-        return [np.zeros(job.columns)] * 3 + [np.zeros(job.columns, bool)]
+        return Known(*[np.zeros(job.columns)] * 4, *[np.zeros(job.columns, bool)] * 2)
 
     async def of_strip(strip: int) -> Arrays:
         old = await read_parent(site, job.layout, source, strip)
-        return [old.mean, *await site.compute(state.masses, old, solution)]
+        return [old.mean, old.reliability > 0, *await site.compute(state.masses, old, solution)]
 
     solution, strips = await source.parent_solution(), job.layout.strips
     each = Parts(site, "parent's masses", job.split(site, strips).holders, of_strip)
-    mean, mass, learned, stated = map(
+    mean, published, mass, learned, odds, stated = map(
         np.concatenate, zip(*await site.each(range(strips), each), strict=True)
     )
     # New rows may lack the old items, so a line was learned from no more rows than it had.
-    return [mean, mass * np.float64(rows), learned * np.float64(min(rows, solution.rows)), stated]
+    mass, learned = mass * np.float64(rows), learned * np.float64(min(rows, solution.rows))
+    watched = published | ((odds > 1) & (odds <= absence.MOST_ODDS))
+    return Known(mean, mass, learned, odds, stated, watched)
 
 
 def offsets(outlet: Outlet, mean: Array, survey: Survey) -> Array:
@@ -121,30 +159,34 @@ def offsets(outlet: Outlet, mean: Array, survey: Survey) -> Array:
     return bounded.on_grid(np.where(full, mean, 0).astype("f8"), bounded.grid(survey.row_bound))
 
 
-def _have_gone(seen: _Seen, old: Array) -> bool:
-    """Whether one item has surely lost nearly all its rows, or more seem to than have doubled."""
-    moves = (seen.mass - old) / seen.noise
-    far = (abs(seen.mass - old) > 0.75 * old) & (old > _COUNTABLE * seen.noise)
-    falls, rises = (np.count_nonzero((sign * moves > _EMPTY) & far) for sign in (-1, 1))
-    return bool((moves[far] < -_SURE).any() or falls - rises > _EMPTY * math.sqrt(2 * rises + 1))
+def _odds(survey: Survey, seen: _Seen, old: Known) -> Array:
+    """That each item with a line has left all rows."""
+    before = np.maximum(old.mass, old.learned)  # since the mass sinks while the odds rise
+    odds, own = np.zeros(len(before)), np.flatnonzero(old.watched & (before > 0))
+    if len(own):
+        mass = before[own]
+        variances = seen.noise * seen.noise + _known(mass, seen.noise, survey.usual_value)
+        odds[own] = absence.odds(old.odds[own], seen.mass[own], mass, variances)
+    return odds
 
 
 async def counted(
-    outlet: Outlet, job: Job, survey: Survey, sums: Sums, old: list[Array], offsets: Array
+    outlet: Outlet, job: Job, survey: Survey, sums: Sums, old: Known, offsets: Array
 ) -> Items:
     """From `sums` of the rows less the `offsets`, which the `survey` is of too.
 
-    `old` is as by `of_parent`. If some items have lost nearly all of theirs, a night
-    counts again with spare exposure.
+    If many items seem to have left, a night counts again with spare exposure.
     """
-    warm, more = job.layout.inherited > 0, 0.0
+    warm, more, compute = job.layout.inherited > 0, 0.0, outlet.site.compute
     own = sums(f"moments {outlet.planned}", (survey.row_bound, survey.value_bound))
     count = partial(_seen, outlet, job, "moments", own, centred=bool(offsets.any()))
     seen = await count(exposure := outlet.share(*_SHARES[warm]))
+    odds = await compute(_odds, survey, seen, old)
     most = min(_RECOUNT_SHARE * (outlet.most - outlet.usual), _MOST_RECOUNT)
-    if most > 2 * exposure and await outlet.site.compute(_have_gone, seen, old[1]):
+    if most > 2 * exposure and absence.are_undecided(odds[old.watched], old.odds[old.watched]):
         seen = seen.joined(await count(more := most))
-    return await outlet.site.compute(_items, outlet, job, survey, seen, old, offsets, more)
+        odds = await compute(_odds, survey, seen, old)
+    return await compute(_items, outlet, job, survey, seen, old, odds, offsets, more)
 
 
 def _items(
@@ -152,28 +194,47 @@ def _items(
     job: Job,
     survey: Survey,
     seen: _Seen,
-    old: list[Array],
+    old: Known,
+    odds: Array,
     offsets: Array,
     recounted: float,
 ) -> Items:
-    (old_mean, old_mass, learned, stated), warm = old, job.layout.inherited > 0
-    old_sums = (old_mean - offsets) * outlet.rows * warm
+    warm, anew = job.layout.inherited > 0, odds > absence.MOST_ODDS
+    old_sums = (old.mean - offsets) * outlet.rows
+    if not warm:
+        old_sums = np.full(job.columns, np.median(seen.sums))
     gains = partial(_gains, noise=seen.noise, usual_value=survey.usual_value, warm=warm)
-    sums = old_sums + gains(seen.sums, old_sums) * (seen.sums - old_sums)
-    gain = gains(seen.mass, old_mass) if warm else np.ones(job.columns)
-    mass, doubts = old_mass + gain * (seen.mass - old_mass), np.sqrt(gain) * seen.noise
-    fallen = learned - mass > np.maximum(_FALLEN * doubts, learned / 2)
-    left = np.where(
-        fallen & (learned > 0), mass * (mass > _EMPTY * doubts) * reciprocal(learned), 1
-    )
+    sums = old_sums + np.maximum(gains(seen.sums, old_sums), anew) * (seen.sums - old_sums)
+    gain = np.maximum(gains(seen.mass, old.mass), anew) if warm else np.ones(job.columns)
+    mass, doubts = old.mass + gain * (seen.mass - old.mass), np.sqrt(gain) * seen.noise
+    fallen = anew | (old.learned - mass > np.maximum(_CLEAR * doubts, old.learned / 2))
+    remaining = mass * (mass > _CLEAR * doubts) * reciprocal(old.learned)
+    left = np.where(fallen & (old.learned > 0), remaining.clip(0, 1), 1)
+    learned = np.maximum(old.learned, _RISEN * mass).clip(0) * left
+    faded = (mass < _FADED * learned) & (learned > _WATCHED * doubts)
+    # An item that has left stays out until its mass has surely risen again.
+    stays_out = (old.odds > absence.MOST_ODDS) & (mass < _CLEAR * doubts)
+    odds = np.where((left == 0) | stays_out, 2 * absence.MOST_ODDS, odds * ~anew)
+    gone = (odds > 1) | faded | absence.surely_unused(mass / doubts)
     mean = (sums * (left > 0) / outlet.rows).clip(-survey.row_bound, survey.row_bound) + offsets
-    mean *= job.settings.centre
-    learned = np.maximum(learned * left, _RISEN * mass).clip(0)
-    news = (mass - old_mass).clip(0)
-    sure = news * (news > old_mass / 4) * (news > seen.noise)
-    surge = float(np.square(sure).sum() * survey.value_bound / (sure.max() or 1))
-    rest = learned, left, stated, np.flatnonzero(offsets), surge, recounted
-    return Items(mean, mass * (left > 0), seen.noise, doubts, news, *rest)
+    news = (mass - old.mass).clip(0)
+    sure = news * (news > old.mass / 4) * (news > seen.noise)
+    return Items(
+        mean=mean * job.settings.centre,
+        mass=mass * (left > 0),
+        noise=seen.noise,
+        doubts=doubts,
+        news=news,
+        learned=learned,
+        left=left,
+        odds=odds,
+        gone=gone & (offsets == 0),
+        unused=absence.unused(mass / doubts),
+        stated=old.stated,
+        full=np.flatnonzero(offsets),
+        surge=float(np.square(sure).sum() * survey.value_bound / (sure.max() or 1)),
+        recounted=recounted,
+    )
 
 
 async def idf(

@@ -14,7 +14,6 @@ from farspan.algorithm.privacy.histograms import histograms
 from farspan.algorithm.privacy.lookout import PROBES, Probes
 from farspan.algorithm.privacy.passes import Frame
 from farspan.algorithm.privacy.strips import Strips
-from farspan.algorithm.privacy.variances import TOTALS
 from farspan.arrays import Array, reciprocal
 from farspan.dataflow.blocks import Block, mapped, mixed
 
@@ -78,7 +77,7 @@ async def _residuals(
         return np.asarray(np.maximum(doubts(caps) / most, probing.doubt / 2))
 
     most, sized = (
-        probing.most * (1 - _CAPS - TOTALS),
+        probing.most * (1 - _CAPS),
         mapped(2, size, white, outside, strips.lines.sizes),
     )
     parts, lengths = await histograms(outlet, name, strips.shards, sized, _CAPS * probing.usual)
@@ -86,7 +85,7 @@ async def _residuals(
     if parts.counts.any():
         tail = parts.extended(shape.longest * frame.largest(strips))
         cap, kept = passes.cheapest(tail, parts.power(lengths), cost, _BIAS)
-    least = probing.usual * (1 - _CAPS - TOTALS)
+    least = probing.usual * (1 - _CAPS)
     exposure = float(np.clip(doubts(np.array(cap / kept)) / probing.doubt, least, most))
 
     def unit(_: int, probed: Array) -> Array:

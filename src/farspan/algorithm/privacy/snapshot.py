@@ -28,6 +28,9 @@ from farspan.kernels.lengths import peaks, squared_lengths
 from farspan.kernels.rows import rewrite
 
 _LONGEST = 2.0**16  # times the bound: what a row counts for in the site's own figures
+_DWARFED = (
+    1 / 8
+)  # other values over the centred ones, under which those are counted in larger units
 
 Read = Callable[[int], Awaitable[Callable[[], Entries]]]
 
@@ -35,6 +38,18 @@ Read = Callable[[int], Awaitable[Callable[[], Entries]]]
 def _bounded(row_bound: float, rows: Shard) -> Shard:
     values = bounded.within(rows.indptr, rows.values, row_bound)
     return rows._replace(values=bounded.on_grid(values, bounded.grid(row_bound)))
+
+
+def _centred(make: Callable[[], Entries], offsets: Array, factor: float) -> Entries:
+    """Less the `offsets`. The columns that have one are then multiplied by the `factor`."""
+    full = np.flatnonzero(offsets)
+    indptr, indices, values = rewrite(make(), full[:0], full, offsets[full], 1.0, np.float64)
+    return indptr, indices, np.where(offsets[indices] != 0, values * factor, values)
+
+
+def _measured(make: Callable[[], Entries]) -> Array:
+    indptr, _, values = make()
+    return np.column_stack([np.sqrt(squared_lengths(indptr, values)), peaks(indptr, values)])
 
 
 def _sizes(read: Reading, *measures: Callable[[RowSizes], Array]) -> Block:
@@ -97,7 +112,10 @@ class BoundedSnapshot(Snapshot):
     async def _counted(
         self, outlet: Outlet, survey: Survey, entries: Read, shards: tuple[list[str], int]
     ) -> tuple[Survey, Items]:
-        """A column such as years would set the noise of all, so its mean is taken off first."""
+        """A column such as years would set the noise of all, so its mean is taken off first.
+
+        One such as incomes still would, and so is also scaled down for the count.
+        """
         site, job, none = self._site, self._job, np.zeros(self._job.columns)
         old = await items.of_parent(site, job, self._source, outlet.rows)
         sums = partial(bounded.item_sums, site, job.layout, entries, shards)
@@ -111,23 +129,24 @@ class BoundedSnapshot(Snapshot):
         full, bound = np.flatnonzero(offsets), survey.row_bound
         own = [shard for shard, node in enumerate(shards[0]) if node == site.node]
 
-        async def centred(shard: int) -> Callable[[], Entries]:
-            make = await entries(shard)
-            return lambda: rewrite(make(), full[:0], full, offsets[full], 1.0, np.float64)
+        async def centred(factor: float, shard: int) -> Callable[[], Entries]:
+            return partial(_centred, await entries(shard), offsets, factor)
 
-        def measured(make: Callable[[], Entries]) -> Array:
-            indptr, _, values = make()
-            return np.column_stack(
-                [np.sqrt(squared_lengths(indptr, values)), peaks(indptr, values)]
-            )
+        async def survey_of(factor: float) -> Survey:
+            async def part(shard: int) -> Deferred:
+                return partial(_measured, await centred(factor, shard))
 
-        async def part(shard: int) -> Deferred:
-            return partial(measured, await centred(shard))
+            sizes = cached(site, f"centred sizes {factor}", shards[0], Block(2, part))
+            return await surveyed(outlet, own, sizes, await longest(outlet, own, sizes, bound))
 
-        sizes = cached(site, "centred sizes", shards[0], Block(2, part))
-        about = await surveyed(outlet, own, sizes, await longest(outlet, own, sizes, bound))
-        sums = partial(bounded.item_sums, site, job.layout, centred, shards)
-        counted = await items.counted(outlet, job, about, sums, old, offsets)
+        about, others = await survey_of(1), await survey_of(0)
+        factor = math.ldexp(1, math.frexp(others.value_bound / about.value_bound)[1] - 1)
+        factor = factor if factor < _DWARFED else 1
+        scaled = about if factor == 1 else about.beside(others, factor)
+        units = np.where(offsets != 0, factor, 1.0)
+        sums = partial(bounded.item_sums, site, job.layout, partial(centred, factor), shards)
+        counted = await items.counted(outlet, job, scaled, sums, old.times(units), offsets * units)
+        counted = counted.over(units)
         counted.mean[full] = bounded.on_grid(counted.mean[full], bounded.grid(survey.row_bound))
         return about._replace(row_bound=bound, bounded_share=survey.bounded_share), counted
 

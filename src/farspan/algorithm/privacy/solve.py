@@ -50,7 +50,9 @@ async def _components(course: Course, found: Estimate, measured: Price) -> Compo
     def kept(strip: int, table: Array) -> Array:
         masses = np.column_stack([strips.of(a, strip) for a in (items.mass, items.learned)])
         bound = survey.row_bound
-        return state.packed(table, k, masses / (n * bound), bound * strips.scale)
+        return state.packed(
+            table, k, masses / (n * bound), strips.of(items.odds, strip), bound * strips.scale
+        )
 
     def ratings(strip: int, own: Array) -> Array:
         whole = np.zeros((job.layout.items(strip), 1), np.float32)
@@ -75,6 +77,7 @@ async def _components(course: Course, found: Estimate, measured: Price) -> Compo
             np.clip(mass * n * survey.row_bound / (items.mass.sum() or 1), 0, 1)
         ),
         variance_error=course.variances.error,
+        total_variance_error=course.variances.trace_error,
         mean_noise=math.hypot(items.noise, survey.cut_off) / n * job.settings.centre,
     )
     epsilon = epsilon_of(outlet.mu_squared)
@@ -90,7 +93,7 @@ async def _components(course: Course, found: Estimate, measured: Price) -> Compo
         values[:k],
         quality,
         trace=course.variances.trace,
-        spares=mapped(strips.m + 3, kept, found.table),
+        spares=mapped(strips.m + 4, kept, found.table),
         reliability=mapped(1, ratings, found.ratings),
         places=strips.places,
         along_parent=along_parent,
@@ -117,7 +120,8 @@ async def _along_parent(course: Course, frame: Frame) -> Array:
         return np.asarray(most)
     outlet.follow(along)  # a cold job's noise does not follow its parent otherwise
     _, scores = strips.multiplied(Block(width, old), False)
-    return np.asarray(np.minimum(most, await variances.most_squares(strips, scores, exposure)))
+    sums, deviation = await variances.squares(strips, scores, exposure)
+    return np.asarray(np.minimum(most, sums + 2 * deviation))
 
 
 def _check(strips: Strips, least: float, most: float) -> None:

@@ -2,6 +2,7 @@
 
 A line has the evidence for the spares and then for the components, the logarithm of its noise's
 variance, and the item's mass and learned mass for each row. The last three are over the row bound.
+Since release 0.6.0, the odds that the item has left all rows come before those three.
 """
 
 import numpy as np
@@ -16,11 +17,13 @@ _FIGURES = 3
 _EXACT = 1e-4  # of a line's mean square: the noise that a version without any is given
 
 
-def packed(table: Array, k: int, masses: Array, bound: float) -> Array:
+def packed(table: Array, k: int, masses: Array, odds: Array, bound: float) -> Array:
     """From the table of an `Estimate`, in whose units the row bound is `bound`."""
     noise = log((table[:, -1:].astype(np.float64) / (bound * bound)).clip(1e-300, 1e30))
     roots = np.copysign(np.sqrt(abs(masses)), masses)  # which fit float16
-    return np.hstack([table[:, k:-1], table[:, :k], noise, roots], dtype=np.float32)
+    return np.hstack(
+        [table[:, k:-1], table[:, :k], np.sqrt(odds)[:, None], noise, roots], dtype=np.float32
+    )
 
 
 def is_kept(old: Packed, solution: Solution) -> bool:
@@ -28,14 +31,22 @@ def is_kept(old: Packed, solution: Solution) -> bool:
     return solution.privacy is not None and old.spares.shape[1] >= solution.k + _FIGURES
 
 
+def _width(solution: Solution) -> int:
+    return solution.k + len(solution.spare_variances or [])
+
+
 def masses(old: Packed, solution: Solution) -> list[Array]:
-    """A strip's masses and learned masses for each row, and whether each item has a line."""
-    guessed = abs(old.mean)
+    """A strip's masses and learned masses for each row, its odds, and which items have lines."""
+    guessed, odds = abs(old.mean), np.zeros(len(old.mean))
     if not solution.privacy or not is_kept(old, solution):
-        return [guessed, guessed, old.reliability > 0]
+        return [guessed, guessed, odds, old.reliability > 0]
     roots = rows_of(old.spares[:, -2:], old.spared).astype(np.float64)
     mass, learned = (roots * abs(roots) * solution.privacy.row_bound).T
-    return [np.where(old.spared, mass, guessed), learned, old.spared]
+    if old.spares.shape[1] > _width(solution) + _FIGURES:
+        odds = np.square(
+            rows_of(old.spares[:, [-_FIGURES - 1]], old.spared)[:, 0], dtype=np.float64
+        )
+    return [np.where(old.spared, mass, guessed), learned, odds, old.spared]
 
 
 def table(old: Packed, solution: Solution, places: Array, values: Array, scale: float) -> Array:
@@ -46,7 +57,7 @@ def table(old: Packed, solution: Solution, places: Array, values: Array, scale: 
     parent, k, m = old.take(places), solution.k, len(values)
     own = np.zeros((len(places), m + 1), np.float32)
     if solution.privacy and is_kept(old, solution):
-        evidence, noise = parent.spares[:, :-_FIGURES], parent.spares[:, -_FIGURES]
+        evidence, noise = parent.spares[:, : _width(solution)], parent.spares[:, -_FIGURES]
         evidence = np.hstack([evidence[:, -k:], evidence[:, :-k]])[:, :m]
         noise = exp(noise.astype(np.float64)) * (solution.privacy.row_bound * scale) ** 2
         known = old.spared[places]

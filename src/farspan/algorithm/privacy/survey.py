@@ -17,6 +17,7 @@ _ABOVE = 48, 0.005
 _NO_BOUND = 8.0  # for rows so few that no histogram shows them
 _OUTGROWN = 0.1  # of the rows: over their parent's bound, from which a night picks another
 _WHOLE_VALUES = 0.995  # of the rows, whose values the moments take as they are
+_HAIR = 1 + 1e-6  # so that rounding does not put values of 1 just above their bin
 _MARGIN = 1.25
 _SURE = 3  # deviations
 
@@ -32,6 +33,10 @@ class Survey(NamedTuple):
     usual_value: float
     mean_square: float  # of a row
 
+    def beside(self, others: "Survey", factor: float) -> "Survey":
+        """That of the `others`, with room in each row for one of these times the `factor`."""
+        return others._replace(row_bound=math.hypot(others.row_bound, factor * self.row_bound))
+
 
 async def picked_bound(outlet: Outlet, name: str, shards: list[int], lengths: Block) -> float:
     """Where the tail of the rows' `lengths` ends."""
@@ -43,7 +48,8 @@ async def picked_bound(outlet: Outlet, name: str, shards: list[int], lengths: Bl
 async def longest(outlet: Outlet, shards: list[int], lengths: Block, bound: float) -> float:
     """A little over the longest of the `lengths` that shows. They are about the `bound` at most."""
     relative = mapped(1, lambda _, own: own[:, :1] / bound, lengths)
-    (found,) = await histograms(outlet, "longest", shards, relative, 4 * _SHARE * outlet.usual)
+    name, exposure = f"longest {outlet.planned}", 2 * _SHARE * outlet.usual
+    (found,) = await histograms(outlet, name, shards, relative, exposure)
     return _MARGIN * found.highest() * bound
 
 
@@ -52,12 +58,12 @@ async def surveyed(outlet: Outlet, shards: list[int], sizes: Block, row_bound: f
 
     def relative(_: int, own: np.ndarray) -> np.ndarray:
         over = np.maximum(own[:, 0], row_bound)
-        return np.column_stack([np.minimum(own[:, 0] / row_bound, 1.1), own[:, 1] / over])
+        return np.column_stack([np.minimum(own[:, 0] / row_bound, 1.1), own[:, 1] / over / _HAIR])
 
     name, exposure = f"survey {outlet.planned}", 2 * _SHARE * outlet.usual
     lengths, peaks = await histograms(outlet, name, shards, mapped(2, relative, sizes), exposure)
     over = float(lengths.noised[lengths.heights > 1][0])
-    value = min(peaks.quantile(_WHOLE_VALUES), 1)
+    value = min(_HAIR * peaks.quantile(_WHOLE_VALUES), 1)
     square = lengths.counts @ np.square(lengths.middles.clip(0, 1)) / (lengths.counts.sum() or 1)
     square = float(square or value * value) * row_bound * row_bound
     cut_off = peaks.counts @ (peaks.heights - value).clip(0)

@@ -1,0 +1,50 @@
+# A private job's variances
+
+## Problem
+
+In 0.5.0 the variances were the eigenvalues of a released Gram matrix. Its cap was chosen for the directions, and a formula guessed what the cap had taken. Against the rows' true variance along each published component:
+
+- A night's were up to 6% off on 20,000 Zipf rows, and 12% on 2,000 dense ones. The guess was too high, so their sum was too.
+- Beside an income column, the weak ones were up to 4,600 times too high. They sat at the floor that the passes need, 1% of the mean value.
+- `variance_error` added up every margin, and was a median of 15 to 20 times the true error, and up to 680 times.
+- The total variance took the mean's error in the first order, and was raised to the components' sum where that was too high. It was 15 to 20% off in 3 of 32 versions on 2,000 answers from 1 to 100.
+
+## What was chosen
+
+One more release has each row's squared white scores, which are only the Gram matrix's diagonal. Its cap is 1.5 times the largest size that a histogram shows, so nothing needs correcting. It has three more parts:
+
+| part | share of the release | why |
+| --- | --- | --- |
+| The squared distance from the mean's projection | 25%, up to a mu squared of 2 | The mean's error within the directions enters the total only by its square. |
+| The scores | 2% | They give that square. |
+| The share that the caps take from the row | 5% | It shows about 6 rows beyond the caps in a first job, where a histogram needs 13 to 25. The job then measures again with higher caps. |
+
+If some white scores turn out far smaller than others, they are scaled by what was measured, and measured again. Beside an income column that takes four tries.
+
+The worst variance's error, with the stated one in brackets. A night has its parent's rows here. Each is one run.
+
+| rows | first job, 0.5.0 | now | night, 0.5.0 | now |
+| --- | --- | --- | --- | --- |
+| Zipf counts, 60,000 x 400, k = 8 | 0.80% (22%) | 0.30% (2.3%) | 1.6% (53%) | 0.29% (5.8%) |
+| Zipf counts, 20,000 x 1,500, k = 8 | 1.9% (15%) | 0.83% (4.6%) | 5.9% (121%) | 0.88% (14%) |
+| The campaign's 9,000, k = 16 | 0.79% (36%) | 0.19% (0.9%) | 2.4% (30%) | 0.19% (4.1%) |
+| The same, k = 56 | 2.6% (320%) | 0.78% (3.1%) | 2.2% (752%) | 0.78% (9.2%) |
+| 2,000 x 12 answers, k = 4 | 1.2% (6.2%) | 0.25% (4.5%) | 12% (34%) | 2.4% (8.4%) |
+| Ones beside incomes, k = 16 | 2,500 times (null) | 0.61% (null) | 3,700 times (null) | 4.8% (null) |
+
+Those stated errors covered 4 deviations. They now cover 4.5, since a fault campaign checks some hundred variances.
+
+## Other ways
+
+- **No cap but the row bound.** That is unbiased, and its error bar is a proof. But one row at the bound is 5 to 62% of the weakest variance in the first four cases above, and the largest real row only 0.2 to 1.1%. So the noise would be 10 to 100 times larger.
+- **The rounding of the other small sums,** to a 4,096th of the bound. A usual squared score is about one such step, and most are far less. This was ruled out on paper, and the release has 22 bits.
+- **A night's own figures alone.** Their deviation is 1 to 3% on 20,000 rows. So a night takes an eighth of its difference from the parent, unless a value or all together have moved by 3 deviations.
+  At 2.5 deviations, one of five test nights threw a good parent away, and was 3.7% off. The average lags where a move is hidden in the noise: a night with an exposure of 0.001, whose components improved by half, stayed 32% too low. The stated error includes that distance.
+- **Taking the mean's error off only once.** Beside incomes, a night's means were ten times a weak score's deviation off, and its variances were then 80 to 400% off. Each try now centres the scores by the last one's.
+
+## Limits
+
+- **A variance cannot be much more exact than its largest row's share over mu.** Two sets of rows that differ by that row differ by its share, and the release must not tell them apart by more than mu deviations.
+  In the campaign's rows that share is 0.24% at k = 16, and 1.5% if noise has drowned the components. A night with an exposure of 0.001 has a mu of 0.36 for all that it sends, so no design keeps it within 1%. 0.4.0 did, by sums without a bound, which gave large rows away.
+- **One mistyped cell can be most of a variance, and stay unseen.** In 30,000 measurements, one value of 600 for 3 makes 89% of a component's. The stated error therefore allows for one cell at the row bound, and is null there.
+  Allowing for every crowd that no release shows would multiply most stated errors by 6 to 15.

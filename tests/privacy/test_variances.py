@@ -1,0 +1,83 @@
+"""A private version's variances are near the truth, and within the errors that it states."""
+
+import numpy as np
+import pytest
+import scipy.sparse as sp
+
+from farspan.report.exact import bounded
+from farspan.specs import Allowance
+from tests.algorithm import sweep, tables
+from tests.campaign.data import draw
+from tests.privacy.test_figures import private, thirds
+from tests.privacy.test_price import generated, with_bots
+
+
+def errors(sites, result):
+    """The relative errors of the worst variance, of their sum and of the total variance."""
+    solution, quality = result.solution, result.solution.quality
+    [rows] = bounded([sp.csr_array(sp.vstack(sites), dtype=float)], solution.row_bound)
+    stated = np.array(solution.explained_variance)
+    true = (rows @ result.components.T).var(axis=0, ddof=1)
+    total = sweep.spread([rows], rows.mean(axis=0)) / (rows.shape[0] - 1)
+    worst, of_total = abs(stated / true - 1).max(), abs(solution.total_variance / total - 1)
+    assert (np.diff(stated) <= 0).all() and stated.sum() <= solution.total_variance * (1 + 1e-9)
+    assert worst <= (quality.variance_error or np.inf)
+    assert of_total <= (quality.total_variance_error or np.inf)
+    return worst, abs(stated.sum() / true.sum() - 1), of_total
+
+
+def tastes(seed):
+    return [draw(np.random.default_rng([seed, site]), site, 4500) for site in range(2)]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_stated_errors_are_close(seed):
+    result = private(sites := tastes(seed), 16)
+    worst, _, of_total = errors(sites, result)
+    quality = result.solution.quality
+    assert worst < 0.01 and quality.variance_error < 0.02
+    assert of_total < 0.002 and quality.total_variance_error < 0.003
+
+
+def test_the_variances_of_a_job_with_little_exposure_add_up():
+    result = private(sites := tastes(0), 16, allowance=Allowance(0.11, 0.143))
+    assert errors(sites, result)[1] < 0.03
+
+
+def test_weak_variances_beside_a_column_of_incomes_are_measured():
+    rng, result = np.random.default_rng(0), None
+    sites = thirds(tables.beside(tables.ones(rng, 21_000, 60), rng.lognormal(10, 0.4, 21_000)))
+    for most in 0.02, 0.1:
+        worst, _, of_total = errors(sites, result := private(sites, 16, result))
+        assert worst < most and of_total < most / 2
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_nights_on_a_few_answers_far_from_zero_follow_their_total_variance(seed):
+    rng, result = np.random.default_rng(seed), None
+    factors = rng.standard_normal((5, 12)) / 2
+
+    def answers(count, last):
+        scores = rng.standard_normal((count, 5)) * [1, 1, 1, 1, last]
+        return (50 + 15 * scores @ factors + rng.normal(0, 4, (count, 12))).clip(1, 100).round()
+
+    x = answers(2100, 0)
+    for night in range(4):
+        sites = [sp.csr_array(x[site::2]) for site in range(2)]
+        assert errors(sites, result := private(sites, 4, result))[2] < 0.05
+        x[night % 3 :: 3] = answers(700, 1.5)
+
+
+def test_a_crowd_that_is_too_small_for_the_histogram_counts_in_full():
+    sites = with_bots(generated(9000, 60, 12, "equal", sites=3, values="binary"), 10, 1, 20)
+    result = private(sites, 16, row_bound=20.0)
+    assert errors(sites, result)[0] < 0.15
+
+
+@pytest.mark.parametrize("item", range(3))
+def test_the_stated_errors_cover_one_mistyped_cell(item):
+    x = tables.ratings(np.random.default_rng(0), 30_000, 30)
+    x.data[np.flatnonzero(x.indices == item)[0]] = 900
+    result = private(thirds(x), 8, row_bound=100.0)
+    errors(thirds(x), result)
+    assert result.solution.quality.variance_error < 0.5
