@@ -145,6 +145,21 @@ def test_a_node_that_no_peer_answers_reaches_no_verdict(machine):
     assert not machine.verdicts
 
 
+@pytest.mark.parametrize(("process_cores", "products"), [(0.8, 4), (4.0, 20)])
+def test_a_trial_discounts_waits_only_if_the_node_had_its_cores(
+    monkeypatch, process_cores, products
+):
+    done = []
+    clocks = SimpleNamespace(
+        perf_counter=lambda: 0.25 * len(done),
+        thread_time=lambda: 0.05 * len(done),
+        process_time=lambda: 0.25 * len(done) * process_cores,
+    )
+    monkeypatch.setattr(pace, "time", clocks)
+    monkeypatch.setattr(pace.np, "matmul", lambda *_, out: done.append(out))
+    assert pace.products_per_s(cores=4) == pytest.approx(products)
+
+
 def test_a_thread_that_holds_the_interpreter_is_no_stall():
     stalls = Stalls()
     for _ in range(10):

@@ -1,4 +1,4 @@
-"""What a site does while a node is slow. The test gives the verdicts, and holds the job up."""
+"""What a site does while a node is slow. No verdict here depends on a real clock."""
 
 import asyncio
 
@@ -6,6 +6,7 @@ import pytest
 
 from farspan.node.node import Node
 from farspan.node.status_api import SiteStatus
+from farspan.runtime import pace
 from farspan.runtime.pace import PaceWatch
 from farspan.runtime.site import NodeSite
 from farspan.sitelog.api import Slowness
@@ -14,6 +15,24 @@ from tests.engine.harness import Run, same_bits, split, tastes
 from tests.engine.test_forms import Sites
 from tests.support import keys
 from tests.support.site import Cluster, eventually
+
+
+def tell(folder, story):
+    """Run `story(sites, nodes)` on two sites in this process. The nodes are site a's, by name."""
+
+    async def main():
+        layout = keys.Layout(folder, ["a", "b"], policy="open", threads=1)
+        places = [(site, name) for site in "ab" for name in layout.nodes]
+        nodes = [Node(layout.config(*place)) for place in places]
+        try:
+            for node, place in zip(nodes, places, strict=True):
+                await node.start(layout.listener(*place))
+            await eventually(lambda: all(len(node.host.log.live()) == 3 for node in nodes))
+            await story(Sites(layout), dict(zip(layout.nodes, nodes, strict=False)))
+        finally:
+            await asyncio.gather(*(node.stop() for node in nodes))
+
+    asyncio.run(main())
 
 
 @pytest.mark.parametrize(
@@ -72,19 +91,33 @@ def test_work_and_lead_leave_a_slow_node_and_the_work_returns(
         assert await asyncio.to_thread(same_bits, usual, await fitting)
         assert not await warnings()
 
-    async def main():
-        layout = keys.Layout(tmp_path, ["a", "b"], policy="open", threads=1)
-        places = [(site, name) for site in "ab" for name in layout.nodes]
-        nodes = [Node(layout.config(*place)) for place in places]
-        try:
-            for node, place in zip(nodes, places, strict=True):
-                await node.start(layout.listener(*place))
-            await eventually(lambda: all(len(node.host.log.live()) == 3 for node in nodes))
-            await story(Sites(layout), dict(zip(layout.nodes, nodes, strict=False)))
-        finally:
-            await asyncio.gather(*(node.stop() for node in nodes))
+    tell(tmp_path, story)
 
-    asyncio.run(main())
+
+def test_a_node_at_a_fifth_of_the_pace_falls_behind_is_tried_and_is_relieved(
+    tmp_path, monkeypatch, caplog
+):
+    """Its timings are made up, since on a busy machine its peers may get no more than it does."""
+    monkeypatch.setattr(pace, "products_per_s", lambda *_: 100.0)
+
+    def slow_down(node, times):
+        timed = node.host.timed
+
+        async def slowly(*args):
+            return (await timed(*args))[0], 0.02 * times, 0.02 * times
+
+        node.host.timed = slowly
+        node.engine.pace._own_rate = lambda: asyncio.sleep(0, 100.0 / times)
+
+    async def story(sites, nodes):
+        name = next(name for name, node in nodes.items() if not node.host.log.is_leader)
+        for each, node in nodes.items():
+            slow_down(node, 5 if each == name else 1)
+        run = await asyncio.to_thread(Run, sites, split(tastes(30_000, 9000), (0.9, 0.1)), 8)
+        await asyncio.to_thread(run.submit, SolverSettings(rounds=1000))
+        await eventually(lambda: f"node {name} is slow: it runs at 20% of" in caplog.text)
+
+    tell(tmp_path, story)
 
 
 def test_a_slow_node_is_asked_last_unless_most_nodes_are_slow(tmp_path):

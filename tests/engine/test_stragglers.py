@@ -1,11 +1,13 @@
 """Work goes round a cut between workers, a disk that hangs and a slow node. The bits stay."""
 
+import threading
+
 import pytest
 
 from farspan.failpoints import Trap
+from farspan.node.status_api import SiteStatus
 from farspan.runtime.stragglers import Lags, cover
 from farspan.sim.federation import Federation
-from farspan.specs import SolverSettings
 from tests.engine.harness import Run, same_bits, split, tastes
 from tests.support.waiting import until
 
@@ -50,13 +52,30 @@ def test_work_goes_round_a_disk_that_hangs_and_the_trace_adds_up(sites, role):
         assert sum(phase.critical_path_s.values()) == pytest.approx(phase.wall_s, rel=0.1, abs=0.1)
 
 
-def test_a_slow_node_is_relieved(sites):
-    run = Run(sites, split(tastes(40_000, 60_000), (0.1, 0.9)), 64)
-    node = workers(sites)[0]
-    sites.slow_cpu(SITE, node, 1 / 5)
-    job = run.submit(SolverSettings(rounds=1000))
-    until(lambda: f"node {node} is slow" in sites.log_file(SITE, sites.leader(SITE)).read_text())
-    run.clients[0].jobs.cancel(job)
+def test_a_process_that_keeps_stalling_is_named_and_changes_no_bit(sites):
+    run, usual = small_run(sites)
+    node, other = workers(sites)
+    ended = threading.Event()
+
+    def stutter():
+        while not ended.is_set():
+            sites.pause(SITE, node)
+            ended.wait(2.4)
+            sites.resume(SITE, node)
+            ended.wait(0.6)
+
+    def causes():
+        address = sites.address(SITE, other)
+        status = sites.connect(SITE).call("GET", "/v1/status", SiteStatus, address=address)
+        return " ".join(problem.cause for problem in status.problems)
+
+    (fault := threading.Thread(target=stutter)).start()
+    try:
+        until(lambda: f"node {node} is slow: it stalls" in causes())
+        assert same_bits(run.fit(), usual)
+    finally:
+        ended.set()
+        fault.join()
 
 
 def suspects(*steps):
