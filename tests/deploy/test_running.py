@@ -202,15 +202,18 @@ def test_the_cron_jobs_make_a_version_and_a_backup_and_then_every_alert_has_its_
     assert "farspan_backup_age_seconds" not in site.metrics()
     assert site.run_cron_job("farspan-backup") == 0
     until(lambda: "farspan_backup_age_seconds" in site.metrics())
-    metrics = site.metrics()
     for rule in manifests.ALERTS:
-        names = set(re.findall(r"\b(?:farspan|process)_\w+", rule["expr"]))
-        assert names <= metrics.keys()
-        if "farspan_exposure_nights_left" not in names:  # which an open site leaves empty
-            assert all(metrics[name] for name in names), rule
-            labels = {label for name in names for each in metrics[name] for label in each.labels}
-            used = re.findall(r"(?<=\$labels\.)\w+|\w+(?==\")", str(rule))
-            assert set(used) <= labels | {"job", "instance", "site"}, rule
+        check_metrics_of(site, rule)
+
+
+def check_metrics_of(site, rule):
+    labels = {"job", "instance", "site"}
+    for name in re.findall(r"\b(?:farspan|process)_\w+", rule["expr"]):
+        if name == "farspan_exposure_nights_left":  # of which an open site has no samples
+            assert name in site.metrics()
+            return
+        labels.update(until(lambda name=name: site.metrics().get(name))[0].labels)
+    assert set(re.findall(r'(?<=\$labels\.)\w+|\w+(?==")', str(rule))) <= labels, rule
 
 
 class NoRetry(Exception):

@@ -44,6 +44,10 @@ def wait(condition):
     return until(lambda: condition() or time.sleep(0.5), PATIENCE_S)
 
 
+def wait_rolled_out():
+    sh(f"kubectl rollout status statefulset/farspan --timeout={PATIENCE_S}s")
+
+
 def farspan(line):
     return json.loads(sh(f"farspan {line} --json"))
 
@@ -97,7 +101,8 @@ class Rehearsal:
 
     def wait_ready(self):
         wait(lambda: succeeds("farspan node health"))
-        wait(lambda: get("statefulset/farspan")["status"].get("readyReplicas") == len(NODE_NAMES))
+        replicas = get("statefulset/farspan")["spec"]["replicas"]
+        wait(lambda: get("statefulset/farspan")["status"].get("readyReplicas") == replicas)
 
     @contextmanager
     def loading(self):
@@ -164,7 +169,7 @@ class Rehearsal:
     def rolling_restart(self):
         with self.loading():
             sh("kubectl rollout restart statefulset/farspan")
-            sh(f"kubectl rollout status statefulset/farspan --timeout={PATIENCE_S}s")
+            wait_rolled_out()
 
     def upgrade_to_other_arithmetic(self):
         with self.loading():
@@ -180,7 +185,8 @@ class Rehearsal:
             pod = self.kubelet.pod(leader["node"])
             pod.signal(signal.SIGKILL)
             pod.process.wait()
-            sh(f"rm -r disks/{leader['zone']}-* && kubectl delete pod {pod.name}")
+            sh(f"kubectl delete pvc data-{pod.name} cache-{pod.name} --wait=false")
+            sh(f"kubectl delete pod {pod.name}")
 
     def restart_while_other_sites_names_hang(self):
         with socket.socket(type=socket.SOCK_DGRAM) as silent, self.loading():
@@ -188,7 +194,7 @@ class Rehearsal:
             os.rename("hosts/us", "us.hosts")
             self.name_server.send_signal(signal.SIGHUP)
             sh("kubectl rollout restart statefulset/farspan")
-            sh(f"kubectl rollout status statefulset/farspan --timeout={PATIENCE_S}s")
+            wait_rolled_out()
         os.rename("us.hosts", "hosts/us")
         self.name_server.send_signal(signal.SIGHUP)
 
@@ -201,11 +207,25 @@ class Rehearsal:
 
     def outage(self):
         sh("kubectl scale statefulset/farspan --replicas=1")
-        wait(lambda: alerts() == {"FarspanSiteDown", "FarspanNodeDown", "FarspanNodeNotReady"})
+        wait(lambda: alerts() >= {"FarspanSiteDown", "FarspanNodeDown", "FarspanNodeNotReady"})
+        print(*sorted(alerts()))
         sh("kubectl scale statefulset/farspan --replicas=3")
         self.wait_ready()
-        wait(lambda: not alerts())
+        wait(lambda: alerts() <= {"FarspanNodeRestarting"})  # if a pod was replaced four times
         assert farspan("job submit tastes --wait")["version"] == 2
+
+    def fourth_node(self):
+        sh("sed -i '/^nodes.farspan-2/{p;s/farspan-2/farspan-3/g}' farspan.toml")
+        sh("sed -i 's#farspan-2.pem#&, keys/eu/farspan-3.pem#' kustomization.yaml")
+        sh(f"sed -i s/your-tag/{NEXT_TAG}/ kustomization.yaml")
+        sh("sed -i 's/replicas: 3/replicas: 4/' nodes.yaml")
+        farspan("site init farspan.toml eu")
+        with self.loading():
+            farspan("node add farspan-3 farspan-3.farspan.farspan.svc.cluster.local:7400")
+            sh("kubectl apply -k .")
+            wait_rolled_out()
+        nodes = farspan("node list")
+        assert len(nodes) == 4 and all(node["live"] and node["zone"] for node in nodes)
 
 
 def main(root, folder):
@@ -225,9 +245,10 @@ def main(root, folder):
         rehearsal.evictions,
         rehearsal.rolling_restart,
         rehearsal.restart_while_other_sites_names_hang,
-        rehearsal.upgrade_to_other_arithmetic,
         rehearsal.lost_disks_of_the_leader,
         rehearsal.outage,
+        rehearsal.upgrade_to_other_arithmetic,  # of this site only, so no job can follow
+        rehearsal.fourth_node,
     ):
         started_s = time.monotonic()
         step()

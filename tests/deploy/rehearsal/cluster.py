@@ -112,9 +112,9 @@ def add_machines(folder):
             status = {"capacity": size, "conditions": [{"type": "Ready", "status": "True"}]}
             create("Node", name, {"labels": labels}, status=status)
         term = {"matchExpressions": [{"key": ZONE_LABEL, "operator": "In", "values": [zone]}]}
-        for gib in (1, 200):
+        for n, gib in enumerate([1, 200] * 3):
             affinity = {"required": {"nodeSelectorTerms": [term]}}
-            add_disk(folder, f"{zone}-{gib}", gib, storageClassName="disks", nodeAffinity=affinity)
+            add_disk(folder, f"{zone}-{n}", gib, storageClassName="disks", nodeAffinity=affinity)
 
 
 def add_disk(folder, name, gib, **spec):
