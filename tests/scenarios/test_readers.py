@@ -59,16 +59,7 @@ class Month:
         assert ended.value.code == 0
 
 
-class Lagged(AssertionError):
-    """Only this check may fail under `private`."""
-
-
-LAGS = pytest.mark.xfail(strict=True, raises=Lagged, reason="its AUC falls by 0.024")
-
-
-@pytest.mark.parametrize(
-    ("policy", "followed"), [("open", 0.9), pytest.param("private", 0.85, marks=LAGS)]
-)
+@pytest.mark.parametrize(("policy", "followed"), [("open", 0.9), ("private", 0.85)])
 def test_a_classifier_keeps_its_auc_for_a_month(tmp_path, policy, followed):
     settings = {"threads": 1, "rehearsal_seed": 0, "keep_versions": 1, "version_lease_s": 1}
     with Federation(
@@ -104,11 +95,9 @@ def test_a_classifier_keeps_its_auc_for_a_month(tmp_path, policy, followed):
     print(f"AUC {at_first:.3f}, then {np.round(aucs, 3)}; unaligned {unaligned:.3f}")
     print(f"the first version has {stale:.3f}, and {then / best:.0%} of the best variance")
     print(f"the last has {tonight / best:.1%}, and reports a cost of {cost:.1%}")
-    assert min(aucs) > at_first - 0.03 and at_first > 0.8
+    assert min(aucs) > at_first - 0.02 and at_first > 0.8
     assert max(unaligned, stale) < at_first - 0.05
     assert tonight > max(followed, 0.9 - cost) * best and then < 0.5 * best
-    if min(aucs) <= at_first - 0.02:
-        raise Lagged(aucs)
 
 
 def test_bad_nights_are_held_back_or_warned_of_and_a_rollback_crosses_a_cut(tmp_path, capsys):
