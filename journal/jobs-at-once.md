@@ -26,8 +26,22 @@ These are single runs of `benchmarks/jobs_at_once.py` on four cores of a busy ma
 
 Staying within the budget cost 39% more time in that run, as the jobs have fewer tasks and less state in memory.
 
+## Taking turns
+
+At 320 MiB, the leader was still 30% over. The first wrong guess was kept state, and the second was the buffers for messages. A trace of allocations showed
+56 to 142 MiB in the results of kernels: each job's one task of each kind held its arrays while it queued behind the other jobs'.
+
+| change, at 320 MiB | peak at a leader | time |
+| --- | --- | --- |
+| none | 446 MiB | 34 s |
+| **All jobs share one buffer for unwritten messages.** Each waits only for its own writes, so none blocks another. | 395 MiB | 42 s |
+| **Also take turns, here three jobs at a time, and trim the heap five times as often.** These two were not measured apart. | 298, 323 and 335 MiB | 26 to 29 s |
+| Count the libraries in full, so that one job runs at a time. Dropped. | 308 MiB | 50 s; two more runs were stopped after about 60 s |
+
+At 800 MiB, the peak is now 726 MiB, in 51 s. Turns avoid the deadlock of the first option above in two ways. All sites prefer the oldest jobs,
+and a job that computes nothing for 5 s gives up its place.
+
 ## What is left
 
-At 320 MiB, the leader is still 30% over. The wrong guess was that kept state caused this, and the last option above shows that it does not.
-The leader's buffers for messages are the likelier cause: each job may have 32 MiB that waits for the disk, and those are not shared.
-Work that has begun also keeps its size until its phase ends.
+A budget of 320 MiB may still be passed by 5%. With room for only one job, many jobs together are slow. The likely cause is that two sites begin with different jobs,
+and each such mismatch costs the 5 s.

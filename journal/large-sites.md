@@ -32,8 +32,13 @@ With only the limit raised, 128 nodes on four cores elected no leader in 180 s. 
 and even a client's handshake timed out. Now only the keepers poll all nodes at a large site's first start. The site then started within 90 s, after a few
 changes of leader. In one run its leader idled at 26% of a core, and scrapes caused no election and took at most 1.5 s.
 
+## Clocks
+
+Every node read every other's clock each 10 s, which was 410 calls a second at 64 nodes. A panel of a few nodes would be linear, but a few wrong clocks could then date rows.
+Now one node polls all each 5 s, and the others ask it for the result, which can only confirm their own clocks. A simulation shows at most 30 calls a minute for each node,
+at 32 nodes and at 128. All 64 idle nodes took 0.95 to 1.3 cores, against 1.7 in one run before. The price is that the first scrapes must open the links:
+the slowest took 1.1 to 5.9 s, against 0.3 s. While scraped on a busy machine they took 1.7 to 2.7 cores against 1.3, partly for [trials of pace](slow-machines.md).
+
 ## What is still quadratic
 
-Every node reads every other's clock each 10 s, so that the site's time is the median of all. That is 410 calls a second at 64 nodes, and it keeps a connection
-open between each pair. A panel of a few nodes would make it linear, but a few wrong clocks could then date rows, so it was left as it is.
 A site without a leader has no shared survey, so each scrape then asks every node for its health, though not for pings or writes.

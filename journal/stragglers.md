@@ -2,6 +2,8 @@
 
 ## A slow node
 
+This was the first design. [Slow machines](slow-machines.md) has the one that replaced it.
+
 Four large jobs without faults called a node slow five times, and each call cost a replay. The sign was the threads' share of a
 core since the attempt began. That also falls when they wait for the interpreter, for pages or for the node's own transfers. And it is slow
 to move: after 60 s of work at full speed, a node at a third needed three more minutes to fall under a half.

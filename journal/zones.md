@@ -74,7 +74,13 @@ Each line is three runs on a busy 32-core machine, and all 24 had the usual bits
 
 With six times the rows and k = 100, the job took 22 to 25 s, in rounds of 1.2 s. In single runs it ended 8.1 s later with the zone killed, 12.1 s paused,
 9.5 s cut off and 4.9 s wiped, of an allowed 16.2 s. The delay grows with the job, because the other nodes lay out the lost shards again and go on with
-two thirds of the cores. A much longer job would so miss the goal, unless the site has cores to spare. That was not measured.
+two thirds of the cores. A much longer job would so miss the goal, unless the site has cores to spare.
+
+A job of 50 s and 30 rounds then did miss it: 17.7 s later when killed, 17.9 s paused, 36.3 s cut off and 29.1 s wiped, though the machine's load changed meanwhile.
+The guess above was mostly wrong, since reading the shards again took 0.3 s at most. The new leader [made every decision again](checkpoints.md#the-coordinators-state),
+which fell from 5.3 s to 1.2 s. And lost shards were dealt out without regard to what each node had, so one of four nodes could get five of 16.
+With both fixed, whole jobs still differed by 17 to 30 s while the machine's load rose by half. So the benchmark now times only what follows the fault,
+which on a quieter machine gave 5.3, 8.1, 6.8 and 5.9 s. Lost cores remain a limit: a site that is bound by computing takes half as long again for the rest of the job.
 
 Two open campaigns at two sites of six nodes in three zones kept every promise. One had two copies and 69 faults, of which 6 hit a zone. The other had three copies
 and 121 faults, with 18 hits on a zone, two wiped zones and two wiped pairs of disks. Neither had restores or wipes of a whole site.
