@@ -124,10 +124,10 @@ class Guarantee(Struct, frozen=True):
 
     epsilon: float
     delta: float
-    complete: bool  # False: it leaves out jobs that had no such figure, as in earlier releases
+    complete: bool  # False: it lacks jobs of earlier releases, or a message that a restore forgot
 
     def __str__(self) -> str:
-        left_out = "" if self.complete else ", not counting jobs of earlier releases"
+        left_out = "" if self.complete else ", not counting jobs that have no such figure"
         return f"epsilon {self.epsilon:,.1f} at delta {self.delta:g}{left_out}"
 
 

@@ -74,7 +74,7 @@ def test_the_total_says_that_it_leaves_their_jobs_out(stored):
     ledger.pay(Bill("new", purpose(False), Allowance(1, 1)), b"new", 1.0, 4.0, LIMITS)
     assert ledger.spent() == 4
     assert str(ledger.total()) == (
-        "epsilon 12.7 at delta 1e-08, not counting jobs of earlier releases"
+        "epsilon 12.7 at delta 1e-08, not counting jobs that have no such figure"
     )
 
 

@@ -150,6 +150,7 @@ class Trial:
             self._on_processes(settings, warm)
         if options.policy != "open":
             self.sensed.add(watcher.heard)
+            self.sensed.add_patterns(watcher.fans())
             self.sums[joined].append(watcher.sums())
         [every] = bounded([self.rows], result.solution.row_bound)
         every = every.astype(np.float32)

@@ -42,7 +42,7 @@ def stack_of(seen, rows, sought, present, mean, joining, redraws):
         unit, rows = seen.sigma, seen.counted(rows, (z - shift) * gains)
         kept, whole = (abs(a).sum(axis=1) for a in (seen.counted(sought, own * gains), sought))
         own = own * np.sqrt(kept / whole.clip(1e-30))[:, None]
-    crossing = 1 if seen.scales is None else np.isfinite(seen.scales)[:, None]
+    crossing = (np.isfinite(seen.scales) & seen.support.shown)[:, None] if seen.support else 1
     lines = (lines + rows.sum(axis=0)[:, None] * (shift * gains)) * crossing
     clean = rows.T @ (z * gains) * crossing if redraws else lines[:0]
     stale, shown = w[: len(w) * joining] * STALE, gains * present
@@ -81,7 +81,9 @@ class Collection:
             self._stacks = [condensed(self._stacks, KEPT)]
 
     def evidence(self, counts, clean=False):
-        best, items = condensed(self._stacks, SEARCHED), np.flatnonzero(counts > 0)
+        """Of the items whose lines crossed, so that no search starts from an empty one."""
+        best = condensed(self._stacks, SEARCHED)
+        items = np.flatnonzero((counts > 0) & best.lines.any(axis=1))
         covariance = best.scores.T.astype(float) @ best.scores / len(best.scores)
         counts, lines = counts[items].astype(np.float32), best.clean if clean else best.lines
         return Evidence(items, counts, best.atoms[items], lines[items], covariance)

@@ -16,7 +16,7 @@ from unittest.mock import patch
 import numpy as np
 import scipy.sparse as sp
 
-from farspan.algorithm.privacy import bounded, gram, lookout, passes, price, release
+from farspan.algorithm.privacy import bounded, gram, lookout, passes, price, release, scouts
 from farspan.border.messages import CROSSING_KINDS
 from farspan.dataflow.blocks import mixed
 from farspan.dataflow.messages import Message
@@ -41,14 +41,15 @@ class Seen(NamedTuple):
     scales: np.ndarray | None = None  # of each item's cap and noise; infinite if it did not cross
     breadth: float = np.inf  # as in `strips.Shape`
     least: float = 1
-    short: float = 1  # as in `bounded.Lines.capped`
+    support: bounded.Support | None = None
     cuts: bool = False  # as in `bounded.Lines`
 
     def counted(self, rows, scores):
         """The rows as they were scaled down and cut."""
         scales = np.ones(rows.shape[1]) if self.scales is None else self.scales
-        sizes = bounded.row_sizes((rows.indptr, rows.indices, rows.data), scales, self.cuts)
-        most = bounded.cap_share(sizes, self.short) / np.linalg.norm(scores, axis=1).clip(1e-30)
+        rare = self.support.rare if self.support else np.zeros(len(scales), bool)
+        sizes = bounded.row_sizes((rows.indptr, rows.indices, rows.data), scales, rare, self.cuts)
+        most = 1 / np.linalg.norm(scores, axis=1).clip(1e-30)
         reach = bounded.Lines.reach(sizes, self.breadth, self.least, bounded.LOWEST)
         own = sp.csr_array(rows * np.minimum(most / reach, 1)[:, None])
         most = np.repeat(most, np.diff(own.indptr)) * scales[own.indices]
@@ -86,6 +87,7 @@ class Watcher:
         self.fit, self.heard, self.coded, self._products = fit, [], {}, []
         self._counts, self._audible, self._next = Counter(), {}, {}
         self._wire, self._probes = release._Wire, None
+        self._fans, self._fans_next = [], False
 
     def run(self, *arguments, **options):
         """`inprocess.fit`'s result, and each product as it was seen."""
@@ -93,6 +95,7 @@ class Watcher:
             for owner, name, wrap, spy in [
                 (release.Outlet, "release", awaiting, self._on_release),
                 (passes, "product", awaiting, self._on_pass),
+                (scouts, "_fans", awaiting, self._on_fans),
                 (gram, "ritz", awaiting, self._on_gram),
                 (price, "_residuals", awaiting, self._on_residuals),
                 (lookout.Probes, "outside", awaiting, self._on_outside),
@@ -107,6 +110,10 @@ class Watcher:
     def sums(self):
         """Each item's sum of positive values."""
         return next(each for each in self.heard if each.kind == "moments").values[:, 0]
+
+    def fans(self):
+        """By item, each sum of the rows that point a trend's way. Those are no products."""
+        return [column for product in self._fans for column in product().lines.T]
 
     async def _on_release(self, outlet, kind, sums, exposure, route, masked):
         site, masked = outlet.site, masked and outlet.may_mask
@@ -135,19 +142,28 @@ class Watcher:
             heard.variance += wire.noise**2
         return wire
 
+    async def _on_fans(self, strips, *_):
+        self._fans_next |= is_observer(strips.site)
+
     async def _on_pass(self, strips, frame, dose):
         def product(heard, cap):
             lines, shape, scale = np.zeros_like(w), strips.shape, strips.scale
             lines[np.isfinite(strips.scales)] = heard.values / cap
             gains = (scale * scale / np.sqrt(frame.values / strips.n) / cap).astype("f4")
-            sizes = strips.scales, shape.breadth, shape.least / scale, short, strips.lines.cuts
+            sizes = (
+                strips.scales,
+                shape.breadth,
+                shape.least / scale,
+                strips.support,
+                strips.lines.cuts,
+            )
             return Seen(w, lines, gains, heard.variance**0.5 / cap, heard.masked, *sizes)
 
         def note(heard, sums):
-            self._products.append(partial(product, heard, sums.line_bound))
+            noted, self._fans_next = self._fans if self._fans_next else self._products, False
+            noted.append(partial(product, heard, sums.line_bound))
 
         if is_observer(strips.site):
-            short = passes.SHORT_ROW if strips.loud else 1
             w, self._next["residual"] = await by_item(strips, frame.w), note
 
     def _expect(self, kind, left, right):

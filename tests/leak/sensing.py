@@ -30,12 +30,14 @@ class Sensed:
     def add(self, heard):
         for each in (each for each in heard if each.sides):
             (left, right), matrix = each.sides, each.matrix.astype("f4")
-            for pattern in patterns(left, matrix, right):
-                for signed in pattern, -pattern:
-                    self._guesses += [standing_out(signed), *(largest(signed, n) for n in SIZES)]
+            self.add_patterns(patterns(left, matrix, right))
             if left is not right:
                 earlier = 0 if self._w is None else self._lines @ (self._w.T @ right)
                 self._w, self._lines = right, earlier + left @ matrix / each.variance**0.5
+
+    def add_patterns(self, vectors):
+        for signed in (sign * vector for vector in vectors for sign in (1, -1)):
+            self._guesses += [standing_out(signed), *(largest(signed, n) for n in SIZES)]
         self._guesses = distinct(self._guesses)
 
     def guesses(self, rows, starts):

@@ -27,7 +27,6 @@ KNOWN = {
     ],
     "where noise drowns most items, short rows count for little, and few items are resolved": [
         "test_faint_lines_of_strong_tastes_are_published_with_true_ratings",
-        "test_nights_do_not_lower_ratings_again_and_again",
     ],
 }
 

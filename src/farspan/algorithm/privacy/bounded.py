@@ -32,7 +32,9 @@ _FEWEST_SPARES = 8
 _MOST_CUT = 2**27  # entries. With more, cutting values would take long.
 _MILD_RANGE = 10  # of a row's largest value over its smallest
 _LEAST_RANGE = 1.001  # the same, so that equal values are treated alike however they are held
-_HIGHEST, _USUAL, LOWEST = 3, 4, 5  # columns of `Lines.sizes`
+_RARE_BREADTH = 16  # the most lines of rare items over which a row may spread its full cap
+_SHORT_ROW = 32  # a row of n rare items gets at most n over this of the cap's square in each line
+_HIGHEST, _USUAL, LOWEST, _RARE = 3, 4, 5, 6  # columns of `Lines.sizes`
 
 Entries = tuple[Array, Array, Array]
 """The indptr, indices and values of CSR rows."""
@@ -47,6 +49,13 @@ class Sum(NamedTuple):
     unit: float  # what 1 stands for
     bound: float  # on the length of a row's whole part
     line_bound: float = 0.0  # on what a row adds to one item's line, if there are such lines
+
+
+class Support(NamedTuple):
+    """Two flags for each item, which `rare.support` sets from released values."""
+
+    shown: Array  # whether rows add to its line at all
+    rare: Array
 
 
 def grid(row_bound: float) -> float:
@@ -192,10 +201,11 @@ def item_sums(
     return Sum(part, 2, scales, step, row_bound, value_bound)
 
 
-def row_sizes(rows: Entries, scales: Array, cuts: bool) -> Array:
+def row_sizes(rows: Entries, scales: Array, rare: Array, cuts: bool) -> Array:
     """Each row's length and largest value, and both again over the items' scales.
 
     Then its usual value over those, and the lowest to which `Lines` may cut its values.
+    Last, its reach in the `rare` items' lines, over which a short row has less breadth.
     """
     indptr, indices, values = rows
     length, peak = np.sqrt(squared_lengths(indptr, values)), peaks(indptr, values)
@@ -209,7 +219,10 @@ def row_sizes(rows: Entries, scales: Array, cuts: bool) -> Array:
         cubes = squared_lengths(indptr, each * np.sqrt(each))
         usual = (highest * cubes * reciprocal(length * length * peak)).clip(lowest, highest)
     scaled_length = np.sqrt(squared_lengths(indptr, scaled))
-    return np.column_stack([length, peak, scaled_length, highest, usual, lowest])
+    entries = np.square(scaled_length * reciprocal(usual)).clip(1)  # of items that have lines
+    breadth = np.minimum(entries * entries / _SHORT_ROW, _RARE_BREADTH)
+    reach = np.sqrt(squared_lengths(indptr, scaled * rare[indices]) / breadth)
+    return np.column_stack([length, peak, scaled_length, highest, usual, lowest, reach])
 
 
 class Lines:
@@ -224,40 +237,47 @@ class Lines:
     """
 
     def __init__(
-        self, rows: Rows, places: Callable[[int], Array], scales: Array, step: float
+        self,
+        rows: Rows,
+        places: Callable[[int], Array],
+        scales: Array,
+        support: Support,
+        step: float,
     ) -> None:
         self._rows, self._places, self._scales, self._step = rows, places, scales, step
+        self._shown = support.shown
         wide = np.isfinite(scales).sum() > _WIDE * (rows.layout.k + _FEWEST_SPARES)
         self.cuts = bool(wide and rows.columns.entries <= _MOST_CUT)
 
         def measure(tiles: Arrays) -> Array:
-            return row_sizes(products.entries(tiles), scales, self.cuts) * rows.scale
+            return row_sizes(products.entries(tiles), scales, support.rare, self.cuts) * rows.scale
 
         async def part(shard: int) -> Deferred:
             return partial(measure, await rows.tiles(shard))
 
-        self.sizes = cached(rows.site, "sizes of tiles", rows.shard_holders, Block(6, part))
+        self.sizes = cached(rows.site, "sizes of tiles", rows.shard_holders, Block(7, part))
         """As by `row_sizes`."""
 
     @staticmethod
     def reach(sizes: Array, breadth: float, least: float, value: int = _USUAL) -> Array:
         """For each row: with scores that are cap / reach long, that value just fills the cap."""
-        return np.asarray(np.maximum(sizes[:, 2] / math.sqrt(breadth), sizes[:, value]).clip(least))
+        spread = np.maximum(sizes[:, 2] / math.sqrt(breadth), sizes[:, _RARE])
+        return np.asarray(np.maximum(spread, sizes[:, value]).clip(least))
 
     def capped(
-        self, name: str, scores: Block, cap: float, breadth: float, least: float, short: float = 1
+        self, name: str, scores: Block, cap: float, breadth: float, least: float
     ) -> tuple[Sum, Block]:
         """The sum, and the scores as it counts them for a row's usual value.
 
         A row x with scores b adds x[j] b to line j. Over the scales, that is at most `cap` in
         each line, and `cap * sqrt(breadth)` in all. No b is longer than `cap / least`.
-        A row of fewer than `short` equal entries gets that share of the cap's square.
+        The lines of rare items have a far smaller breadth, as in `row_sizes`.
         """
         rows, step = self._rows, math.ldexp(cap / least, -_SCORE_BITS)
 
         def rounded(make: Deferred, sizes: Deferred) -> Array:
             z, own = make(), sizes()
-            most = cap * cap_share(own, short) / (self.reach(own, breadth, least, LOWEST) * step)
+            most = cap / (self.reach(own, breadth, least, LOWEST) * step)
             spans = (slice(first, first + _CHUNK_ROWS) for first in range(0, len(z), _CHUNK_ROWS))
             chunks = [_integers(z[span], step, most[span]).astype(np.int16) for span in spans]
             return np.concatenate([np.zeros((0, scores.width), np.int16), *chunks])
@@ -267,12 +287,13 @@ class Lines:
 
         def effective(_: int, integers: Array, sizes: Array) -> Array:
             parts = row_lengths(integers) * step * sizes[:, _USUAL]
-            factors = step * _factors(parts, cap * cap_share(sizes, short))
+            factors = step * _factors(parts, cap)
             return np.asarray(integers * factors.astype(np.float32)[:, None])
 
         async def part(strip: int) -> Deferred:
             make, cut = await product.strips.part(strip), await excess.part(strip)
-            return lambda: (make() - cut())[self._places(strip)]
+            shown = self._shown[rows.layout.span(strip)][places := self._places(strip), None]
+            return lambda: (make() - cut())[places] * shown
 
         def scales(strip: int) -> Array:
             return np.asarray(self._scales[rows.layout.span(strip)][self._places(strip), None])
@@ -286,17 +307,17 @@ class Lines:
             rows.site, f"capped {name}", rows.shard_holders, Block(scores.width, of_shard)
         )
         product = rows.exact_loadings(name, integers, self._step)
-        excess = self._excess(name, integers, cap / step, short)
+        excess = self._excess(name, integers, cap / step)
         sums = Sum(part, scores.width, scales, self._step * step, cap * math.sqrt(breadth), cap)
         return sums, mapped(scores.width, effective, integers, self.sizes)._replace(drop=drop)
 
-    def _excess(self, name: str, scores: Block, cap: float, short: float) -> Block:
+    def _excess(self, name: str, scores: Block, cap: float) -> Block:
         """By strip: the part of the exact product that comes from values beyond the cap."""
         rows, site, layout = self._rows, self._rows.site, self._rows.layout
 
         def beyond(tiles: Arrays, make: Deferred, sizes: Deferred) -> Arrays:
             """The items in ascending order, the rows, what is cut off, and all rows' scores."""
-            limits = cap * cap_share(sizes(), short) / row_lengths(z := make()).clip(1)
+            limits = cap / row_lengths(z := make()).clip(1)
             if (sizes()[:, _HIGHEST] <= limits).all():
                 return [*np.zeros((3, 0), np.int32), z[:0]]
             indptr, items, values = products.entries(tiles)
@@ -335,12 +356,6 @@ class Lines:
         by_shard = Parts(site, f"excess of {name}", rows.shard_holders, of_shard)
         by_node = on_every_node(site, f"excess lines of {name}", on_this_node)
         return Block(scores.width, part, by_shard.drop)
-
-
-def cap_share(sizes: Array, short: float) -> Array:
-    """Of a cap, for each row: less than all if it has fewer than `short` usual values."""
-    usual = sizes[:, 1] * sizes[:, _USUAL] * reciprocal(sizes[:, _HIGHEST])
-    return _factors(usual * math.sqrt(short) * (short > 1), sizes[:, 0])
 
 
 def _factors(sizes: Array, most: Array | float) -> Array:

@@ -237,6 +237,12 @@ def _items(
     )
 
 
+async def row_counts(outlet: Outlet, job: Job, ones: bounded.Sum) -> tuple[Array, float]:
+    """How many rows have each item, and the deviation of the noise on that."""
+    counts, _, noise = await _seen(outlet, job, "fill", ones, _IDF_SHARE * outlet.usual)
+    return counts, noise
+
+
 async def idf(
     outlet: Outlet,
     job: Job,
@@ -245,8 +251,7 @@ async def idf(
     of_parent: Callable[[], Awaitable[Array | None]],
 ) -> Array:
     """From `sums` of ones. A row with more entries than the square of `length` counts for less."""
-    n, exposure = outlet.rows, _IDF_SHARE * outlet.usual
-    counts, _, noise = await _seen(outlet, job, "fill", sums("fill", (length, 1)), exposure)
+    n, (counts, noise) = outlet.rows, await row_counts(outlet, job, sums("fill", (length, 1)))
     old = await of_parent() if job.layout.inherited else None
 
     def weights() -> Array:

@@ -22,7 +22,6 @@ from farspan.dataflow.blocks import Block, combine, mapped, mixed
 BIAS, _FLAT_BIAS, _LOUD_BIAS = 0.2, 6.0, 0.01
 _CAPS, _SUMS, _INSIDE = 0.02, 0.02, 0.02  # shares of a pass's exposure
 _LOWEST_CAP = 0.02  # a quantile
-SHORT_ROW = 32  # entries. Low caps would show most of shorter rows; see journal/short-rows.md.
 _FREE = 0.05  # of the job's loss: noise that costs less than this is raised
 _CHEAP, _BULKY_CHEAP = 0.1, 4  # the same, of noise that is not worth the bytes of masks
 _ROUNDING, _MOST_ROUNDING = 0.05, 0.16  # of the loss, and of what chance gives a line
@@ -168,8 +167,7 @@ async def product(strips: Strips, frame: Frame, dose: Dose) -> Product:
         )
     masked = outlet.must_mask or (outlet.may_mask and dear)
 
-    short = SHORT_ROW if strips.loud else 1
-    sums, scores = strips.lines.capped(name, white, cap, shape.breadth, shape.least, short)
+    sums, scores = strips.lines.capped(name, white, cap, shape.breadth, shape.least)
     longest = cap / shape.least
     summed = bounded.outer(site, f"centring of {name}", shards, strips.ones(), scores, (1, longest))
     centring = await outlet.small("gram", summed, _SUMS * dose.exposure, masked)

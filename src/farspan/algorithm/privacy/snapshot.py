@@ -9,7 +9,7 @@ import numpy as np
 from farspan.algorithm.by_column import ByColumn
 from farspan.algorithm.columns import Columns
 from farspan.algorithm.job import Shard
-from farspan.algorithm.privacy import bounded, items
+from farspan.algorithm.privacy import bounded, items, rare
 from farspan.algorithm.privacy.bounded import Entries
 from farspan.algorithm.privacy.items import Items
 from farspan.algorithm.privacy.release import Outlet
@@ -101,13 +101,14 @@ class BoundedSnapshot(Snapshot):
         await read.patch_all()
         self._keep_only_long_rows(size)
         survey, counted = await self._counted(outlet, survey, entries, self._shards(read))
+        support = await rare.support(outlet, job, survey, counted, self._ones(read))
         counts = counted.mass / survey.usual_value
         known = outlet.site_rows, outlet.entries, exponent, counted.mean, counts, counted.full
         columns = await site.compute(Columns.estimated, job.layout, *known)
         by_column = ByColumn(site, read.tiles, self._lasting)
         by_column.start()
         rows = await self._rows(columns, read, by_column, int(size[0]), None)
-        return await site.compute(Strips, rows, job, source, outlet, survey, counted)
+        return await site.compute(Strips, rows, job, source, outlet, survey, counted, support)
 
     async def _counted(
         self, outlet: Outlet, survey: Survey, entries: Read, shards: tuple[list[str], int]
@@ -186,13 +187,18 @@ class BoundedSnapshot(Snapshot):
         long, removed, whole = (await note(self._site, "bounded", 0, make)).arrays(("f8", 3))[0]
         await self._source.note_bounded(bound, rows, int(long), float(removed / (whole or 1)))
 
-    async def _idf(self, outlet: Outlet, read: Reading) -> Array:
-        """From rows of ones, which have a bound of their own."""
-        source, layout, count = self._source, self._layout, len(read.tiles.holders)
+    def _ones(self, read: Reading) -> items.Sums:
+        """Of the rows with every value set to 1."""
 
         async def ones(shard: int) -> Callable[[], Entries]:
-            _, indptr, indices, _ = await source.shard(shard, count)
+            _, indptr, indices, _ = await self._source.shard(shard, len(read.tiles.holders))
             return lambda: (indptr, indices, np.broadcast_to(np.float32(1), len(indices)))
+
+        return partial(bounded.item_sums, self._site, self._layout, ones, self._shards(read))
+
+    async def _idf(self, outlet: Outlet, read: Reading) -> Array:
+        """From rows of ones, which have a bound of their own."""
+        source, layout = self._source, self._layout
 
         async def of_parent() -> Array | None:
             """It may end early. A strip at a time, since the loadings come with it."""
@@ -201,5 +207,4 @@ class BoundedSnapshot(Snapshot):
 
         roots = _sizes(read, lambda own: np.sqrt(own.entries))
         length = await picked_bound(outlet, "entries", read.tiles.units, roots)
-        sums = partial(bounded.item_sums, self._site, layout, ones, self._shards(read))
-        return await items.idf(outlet, self._job, max(length, 1), sums, of_parent)
+        return await items.idf(outlet, self._job, max(length, 1), self._ones(read), of_parent)

@@ -45,10 +45,11 @@ async def _components(course: Course, found: Estimate, measured: Price) -> Compo
     n, k, items, survey, frame = strips.n, strips.k, strips.items, strips.survey, found.frame
     values, trust = frame.values, estimate.LOUD_COSINE if strips.loud else 1
     least, doubted = np.float32(MIN_RELIABILITY), min(measured.agreement / trust, 1)
+    learned = items.learned * strips.support.shown
     assert found.ratings
 
     def kept(strip: int, table: Array) -> Array:
-        masses = np.column_stack([strips.of(a, strip) for a in (items.mass, items.learned)])
+        masses = np.column_stack([strips.of(a, strip) for a in (items.mass, learned)])
         bound = survey.row_bound
         return state.packed(
             table, k, masses / (n * bound), strips.of(items.odds, strip), bound * strips.scale

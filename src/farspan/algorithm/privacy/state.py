@@ -46,7 +46,7 @@ def masses(old: Packed, solution: Solution) -> list[Array]:
         odds = np.square(
             rows_of(old.spares[:, [-_FIGURES - 1]], old.spared)[:, 0], dtype=np.float64
         )
-    return [np.where(old.spared, mass, guessed), learned, odds, old.spared]
+    return [np.where(old.spared, mass, guessed), learned, odds, old.spared & (learned > 0)]
 
 
 def table(old: Packed, solution: Solution, places: Array, values: Array, scale: float) -> Array:

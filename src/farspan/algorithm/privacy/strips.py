@@ -58,10 +58,17 @@ class Strips:
     loud = False  # whether noise drowns most items
 
     def __init__(
-        self, rows: Rows, job: Job, source: Source, outlet: Outlet, survey: Survey, items: Items
+        self,
+        rows: Rows,
+        job: Job,
+        source: Source,
+        outlet: Outlet,
+        survey: Survey,
+        items: Items,
+        support: bounded.Support,
     ) -> None:
         self.rows, self.job, self.source, self.outlet = rows, job, source, outlet
-        self.site, self.survey, self.items = rows.site, survey, items
+        self.site, self.survey, self.items, self.support = rows.site, survey, items, support
         self.n, self.k, self.scale = outlet.rows, job.model.k, rows.columns.scale
         usual = Layout(job.columns, self.k, SolverSettings())
         self.m = usual.m if job.columns > usual.width else job.columns
@@ -70,7 +77,7 @@ class Strips:
         mass = items.mass.clip(0)
         faint = _FAINT * self.m * survey.usual_value
         least = np.where(items.stated, faint / 4, np.maximum(_SURE * items.doubts, faint))
-        crossing = (mass >= least) | job.layout.small
+        crossing = support.shown & ((mass >= least) | job.layout.small)
         crossing[np.argsort(-mass, kind="stable")[: 4 * self.m]] = True
         self._crossing = np.flatnonzero(crossing)
         self.spreads = mass * (survey.usual_value * self.scale * self.scale)
@@ -94,7 +101,7 @@ class Strips:
     async def measure(self) -> None:
         """Call it once, before the first pass."""
         outlet, step = self.outlet, bounded.grid(self.survey.row_bound) * self.scale
-        self.lines = bounded.Lines(self.rows, self.places, self.scales, step)
+        self.lines = bounded.Lines(self.rows, self.places, self.scales, self.support, step)
 
         def sizes(_: int, own: Array) -> Array:
             return np.column_stack([own[:, 0], own[:, 3], own[:, 2] / own[:, 3].clip(1e-300)])
