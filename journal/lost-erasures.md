@@ -34,6 +34,9 @@ The restored site learns which erasure is missing, and knows its repeat by the d
 ## Limits
 
 No site can remember what it was never told: an erasure in the site's last second, one made while it was cut off or had an open loss, or one that an earlier release made.
-Each keeps the newest 10,000 notes of a dataset, which is 1.4 MB. An erasure that changed nothing has no note, so a nightly list of the same keys costs one.
+Each keeps the newest 10,000 notes of a dataset, which is 1.4 MB. A repeat that changed nothing has no note, so a nightly list of the same keys costs one.
+
+In 0.5.0, no erasure that changed nothing had a note, or counted at a wiped site. In a fault campaign, a new erasure then covered the keys of two lost ones before those were sent again, and the site could never make up its count.
+Such erasures now count on both sides. One that 0.5.0 made may still lack its note, so its repeat can make up for another, as any new erasure can.
 
 **Tests.** `tests/jobs/test_lost_erasures.py`.

@@ -6,10 +6,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from farspan.report.exact import bounded
 from tests.campaign import test_campaign as opened
 from tests.campaign import validators
-from tests.campaign.campaign import describe, judge, simulate
+from tests.campaign.campaign import judge, simulate
 from tests.campaign.facts import Facts
 from tests.campaign.faults import DISASTERS
 from tests.campaign.record import Record
@@ -23,27 +22,7 @@ def folder(tmp_path_factory) -> Path:
     return folder
 
 
-def has_rough_variances(facts, content) -> bool:
-    """The open bug of tests/known/test_variances.py, which the campaign meets in some runs."""
-    solution = content.manifest.solution
-    [rows] = bounded([facts.pooled(content.manifest)], solution.row_bound)
-    true = (rows @ content.array()[:, :-1]).var(axis=0, ddof=1)
-    stated, error = np.array(solution.explained_variance), solution.quality.variance_error
-    as_stated = error is None or np.allclose(stated, true, error)
-    return solution.quality.exposure < 0.5 and as_stated and 1 < stated.sum() / true.sum() < 1.1
-
-
-def test_every_promise_is_kept(folder):
-    facts = Facts(Record(folder))
-    known = {
-        f"the variances of {content.manifest.job} are not those of all sites' rows"
-        for content in facts.versions.values()
-        if has_rough_variances(facts, content)
-    }
-    found = {name: set(findings) - known for name, findings in judge(folder).items()}
-    assert {name: each for name, each in found.items() if each} == {}, describe(folder)
-
-
+test_every_promise_is_kept = opened.test_every_promise_is_kept
 test_the_campaign_reaches_what_it_checks = opened.test_the_campaign_reaches_what_it_checks
 
 

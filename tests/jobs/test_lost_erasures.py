@@ -93,6 +93,19 @@ async def test_a_wiped_site_can_only_count_them(stage):
 
 
 @on_stage()
+async def test_a_wiped_site_counts_them_in_any_order(stage):
+    for keys in "u", "uv", "v":
+        await stage.rows["b"].erase("d", list(keys))
+    await told(stage, 3)
+    await lose(stage)
+    for keys in "uv", "u", "v":
+        with pytest.raises(Conflict, match="which a wiped site can only count"):
+            await resume(stage)
+        await stage.rows["b"].erase("d", list(keys))
+    await resume(stage)
+
+
+@on_stage()
 async def test_going_on_without_one_is_recorded_and_not_asked_again(stage):
     await stage.back_up("b")
     await stage.rows["b"].erase("d", ["first"])

@@ -56,8 +56,12 @@ class Lost(Struct, frozen=True):
 
 
 def worth_telling(bars: Sequence[Bar]) -> list[Bar]:
-    """Those that changed anything. Earlier releases' have no digest to know a repeat by."""
-    return [bar for bar in bars if bar.digest and bar.marks]
+    """All but repeats that changed nothing. Earlier releases' have no digest to know a repeat by.
+
+    Whether a first sending changes anything depends on its order, which a wiped site cannot keep.
+    """
+    first = {bar.digest: bar for bar in reversed(bars)}
+    return [bar for bar in bars if bar.digest and (bar.marks or first[bar.digest] is bar)]
 
 
 def lost_of(remembered: Sequence[bytes], bars: Sequence[Bar], secret: bytes) -> Lost:
