@@ -96,6 +96,7 @@ class Nights:
         jobs = self._workload.clients[self._workload.members[0]].jobs
         models = (status.model for status in insist("the models", jobs.models))
         home = next(model.home for model in models if model.spec.name == self._name)
+        self._workload.read_budgets()
         insist("a deletion", lambda: [self._workload.clients[home].jobs.delete_model(self._name)])
         self._model = replace(self._model, k=self._model.k % 3 + 2)
         self._workload.renew_budgets()  # its first job is cold, and the other dataset shares them

@@ -40,3 +40,20 @@ def test_a_mean_with_twice_its_error_is_caught(folder, warm):
     table[:, -1] += np.clip(errors, *np.quantile(errors, [0.1, 0.9]))
     facts.all_versions[key] = replace(content, table=table.tobytes())
     assert f"the mean of {content.manifest.job} is not" in " ".join(validators.saved(facts))
+
+
+def test_a_variance_that_is_three_percent_off_is_caught_whatever_error_it_states(folder):
+    facts = Facts(Record(folder))
+
+    def noise(key):
+        solution = facts.versions[key].manifest.solution
+        return solution.k / solution.quality.exposure
+
+    content = facts.versions[key := min(facts.versions, key=noise)]
+    solution = content.manifest.solution
+    *others, last = solution.explained_variance
+    quality = replace(solution.quality, variance_error=None)
+    solution = replace(solution, explained_variance=[*others, 0.97 * last], quality=quality)
+    spoilt = replace(content, manifest=replace(content.manifest, solution=solution))
+    facts.all_versions[key] = facts.versions[key] = spoilt
+    assert f"the variances of {content.manifest.job} are" in " ".join(validators.complete(facts))

@@ -45,7 +45,10 @@ from tests.campaign.record import (
 
 VARIANCE_TOLERANCE = 1e-3  # float32 products against exact ones, along the same directions
 # Under noise these two miss a few rows. The twin, which has the same noise, does not.
-NOISY_VARIANCE_TOLERANCE = 0.03  # of their sum
+NOISY_VARIANCE_TOLERANCE = 0.01
+VARIANCE_NOISE = 8  # at most, over the largest row's share of one, at an exposure of 1
+SUM_TOLERANCE = 0.03  # of the variances, if a job has at least this exposure:
+ENOUGH_FOR_THE_SUM = 0.1
 AFTER_A_LEAP_S = 0.5  # until its clocks are set back
 SUM_NOISE = 300  # at most, on a column's sum over all sites, under a first job's allowance
 SITE_SUM_NOISE = 24  # the deviation of one site's part of that: 3 rows, in units of 8
@@ -306,15 +309,20 @@ def complete(facts: Facts) -> Findings:
 
 
 def _has_variances(facts: Facts, manifest: Manifest, components: np.ndarray) -> bool:
-    """Under noise, each is within its stated error, and their sum is far nearer."""
+    """Under noise, each is within its stated error, and within what the job's exposure allows."""
     solution = manifest.solution
     [rows] = bounded([facts.pooled(manifest)], solution.row_bound)
-    stated, true = np.array(solution.explained_variance), (rows @ components).var(axis=0, ddof=1)
+    scores = rows @ components
+    stated, true = np.array(solution.explained_variance), scores.var(axis=0, ddof=1)
     if facts.setup.policy == "open":
         return np.allclose(stated, true, VARIANCE_TOLERANCE)
-    error = solution.quality.variance_error
-    each = error is None or np.allclose(stated, true, error)
-    return each and np.isclose(stated.sum(), true.sum(), NOISY_VARIANCE_TOLERANCE)
+    shares = np.square(scores - scores.mean(axis=0))[:, true > 0] / (len(scores) * true[true > 0])
+    noise = VARIANCE_NOISE * np.linalg.norm(shares, axis=1).max() / solution.quality.exposure**0.5
+    each = min(max(noise, NOISY_VARIANCE_TOLERANCE), solution.quality.variance_error or np.inf)
+    together = max(noise * np.linalg.norm(true) / (true.sum() or 1), NOISY_VARIANCE_TOLERANCE)
+    if solution.quality.exposure >= ENOUGH_FOR_THE_SUM:
+        together = min(together, SUM_TOLERANCE)
+    return np.allclose(stated, true, each) and np.isclose(stated.sum(), true.sum(), together)
 
 
 def contained(facts: Facts) -> Findings:

@@ -290,7 +290,7 @@ class Workload:
 
     def _capped(self, times: float) -> JobRequest:
         """A job with this many times the least cap that admits it."""
-        self._plan(self.clients[self.members[-1]])
+        self.read_budgets()
         least_bytes = self._estimate_bytes + RESERVE_BYTES * len(self.members)
         return replace(self._greedy, cap_bytes=int(times * least_bytes))
 
@@ -300,7 +300,12 @@ class Workload:
             self._estimate_bytes, exposure.standings = prediction.wan_bytes, prediction.exposure
         return not exposure.error
 
+    def read_budgets(self) -> None:
+        self._plan(self.clients[self.members[-1]])
+
     def renew_budgets(self) -> None:
+        """They are read first, since a renewal would hide any refund since the last reading."""
+        self.read_budgets()
         for site in self.members:
             with self._record.during(Renew(site=site)):
                 for dataset in (self.setup.dataset, self.setup.windowed):
