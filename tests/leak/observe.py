@@ -97,7 +97,7 @@ class Watcher:
                 (passes, "product", awaiting, self._on_pass),
                 (scouts, "_fans", awaiting, self._on_fans),
                 (gram, "ritz", awaiting, self._on_gram),
-                (price, "_residuals", awaiting, self._on_residuals),
+                (price, "_products", awaiting, self._on_residuals),
                 (lookout.Probes, "outside", awaiting, self._on_outside),
                 (lookout.Probes, "gram", awaiting, self._on_probes),
                 (CodedSum, "residual", spying, self._on_coded_round),
@@ -184,9 +184,10 @@ class Watcher:
             w = await by_item(strips, probes.w) if self._probes is None else self._probes
             self._expect("variance", w, w)
 
-    async def _on_residuals(self, strips, outside, frame, *_):
+    async def _on_residuals(self, strips, probed, found, *_):
         if is_observer(strips.site):
-            self._expect("variance", self._probes, await by_item(strips, frame.w))
+            w, spares = np.hsplit(await by_item(strips, found.frame.w), [strips.k])
+            self._expect("variance", np.hstack([self._probes, spares]), w)
 
     def _on_coded_round(self, sums, before, request, finish):
         site, strips = sums._site, len(sums._split.owners)

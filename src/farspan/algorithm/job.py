@@ -105,7 +105,7 @@ class Source(Protocol):
         """Tell this site's own status what the bound did. Other nodes return at once."""
 
     def note_forecast(self, forecast: Forecast) -> None:
-        """Before a cold job's passes, and before it is refused. It may raise to end the job."""
+        """Once a cold job has the forecast for a plan. It may raise to end the job."""
 
     async def blame(self, key_hash: int, cause: str) -> None:
         """Let this site's operator find the row that stops the job."""

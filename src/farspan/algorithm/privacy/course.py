@@ -5,10 +5,15 @@ has no say in any, so the same job with a higher limit repeats its bits and pays
 """
 
 import math
+from functools import partial
 
-from farspan.algorithm.privacy import estimate, gram, price, variances
+import numpy as np
+
+from farspan.algorithm.privacy import estimate, forecast, gram, price, variances, wide
 from farspan.algorithm.privacy.estimate import Estimate
+from farspan.algorithm.privacy.gram import Ritz
 from farspan.algorithm.privacy.lookout import Probes, exposure_to_see
+from farspan.algorithm.privacy.outside import Outside
 from farspan.algorithm.privacy.pace import Pace
 from farspan.algorithm.privacy.passes import Dose, Frame, flatness
 from farspan.algorithm.privacy.price import Price
@@ -21,18 +26,20 @@ from farspan.specs import (
 )
 
 # Shares of the usual exposure, in a first job and in a night.
-_LOOK, _RITZ, _PRICE = (0.03, 0.12), (0.025, 0.12), (0.015, 0.14)
+_LOOK, _RITZ, _PRICE = (0.03, 0.12), (0.025, 0.12), (0.02, 0.14)
 _VARIANCES = 0.04, 0.1
 _VARIANCES_SPARE = 0.4, 0.02  # of the spare exposure, if the variances have much noise
 ENOUGH = 0.015  # for each of those in a night
 _FORECAST, _SEARCH, _LEAST_LEFT = 0.01, 0.04, 0.1  # the same; the last is for the passes
 _SPARE = 0.3  # of the spare exposure, for further passes
-_CHECK_SPARE, _MOST_CHECK = (0.9, 0.2), 0.44  # the same for a check
-_DOUBT = 2e-4, 8e-4  # about the cost, for which a check spends more
+_WIDE = 0.005, 0
+_CHECK_SPARE = 0.9, 0.2  # the same, for a check that its noise leaves in doubt
+_MOST_CHECK = 0.35
+_DOUBT = 3e-4, 8e-4  # about the cost, for which a check spends more
 
 _OPENING = 2, 1  # passes before round 0
 _FIRST_PASS = 0.03, 0.15  # of a first job's passes' exposure, and the same if noise is loud
-_LOUD_FORECAST, _LOUD, _LOUD_SPARES = 0.01, 0.07, 2  # the first two are costs of the noise
+_LOUD_FORECAST, _LOUD, _LOUD_SPARES = 0.0033, 0.07, 2  # the first two are costs of the noise
 # From this last value over the kth, Rayleigh-Ritz also takes in the two earlier passes' directions.
 _FLAT, _GRAM = 0.75, 0.15  # the last is its share of a pass's exposure
 _HORIZON = 10  # nights, over which a night's caps expect its noise to be averaged
@@ -44,7 +51,7 @@ _DEARER = 1.5  # times its parent's cost, from which a night makes further passe
 
 
 class Course:
-    """One job. Call `forecast` first, unless it has a `parent` to go on from."""
+    """One job, which goes on from its `parent` if it has one."""
 
     variances: variances.Variances  # by the last check
 
@@ -54,28 +61,23 @@ class Course:
         self.before = parent.quality.privacy_cost if parent else 0.0
         self.history: list[float] = []
         self.missed: float | None = None
+        self._forecasts_again = False
         worth = max(self.job.settings.loss / 2, _WORTH * self.before)
         self.watch = Watch(strips, self.probes, parent.lookout if parent else None, worth)
         if parent and parent.loud and self.before > _LOUD:
             strips.loud, strips.m = True, strips.k + len(parent.spare_variances or [])
-        self.reserve = sum(map(self._usual, [_LOOK, _RITZ, _VARIANCES, _PRICE]))
+        self.reserve = sum(map(self._usual, [_LOOK, _RITZ, _VARIANCES, _WIDE, _PRICE]))
 
     @property
     def rounds(self) -> list[float]:
         """The components' sum of squares after the opening passes, and after each later one."""
         return self.history[_OPENING[self.warm] - 1 :]
 
-    async def forecast(self) -> tuple[float, float]:
-        """About the least and the most that the job will cost."""
-        strips = self.strips
-        least, most = await price.forecast(strips, self.probes, _FORECAST * self.outlet.usual)
-        if least > _LOUD_FORECAST:  # each spare would add to the noise of all
-            strips.loud, strips.m = True, min(strips.m, strips.k + _LOUD_SPARES)
-        return least, most
-
     async def run(self) -> tuple[Estimate, Price]:
         """The result, with the components first, and its check."""
         strips, usual = self.strips, self.outlet.usual
+        if not self.warm:
+            await self._forecast()
         left = 0.999 * usual - self.outlet.planned + strips.items.recounted - self.reserve
         left, look = max(left, _LEAST_LEFT * usual), self._usual(_LOOK)
         if self.warm:
@@ -93,14 +95,25 @@ class Course:
             pace = self.pace(left, _FIRST_PASS[loud] * left, _OPENING[False] - loud)
             found = await self.passes(await estimate.first(strips), pace, True)
         found = await self.watch.searched(found, look, self.spare, False)
-        found, measured = await self.checked(found, self.watch.hidden)
-        if self.warm and self.is_dearer(measured.cost):
+        found, measured = await self.checked(found)
+        if self.warm and self.is_dearer(measured):
             more = _SPARE * self.spare
             found = await self.passes(found.floored(strips), self.pace(more, more / 4), False)
             found = await self.watch.searched(found, look, self.spare, True)
             boost = max(min(more / 4, _SPARE * self.spare) / self.reserve, 1)
-            found, measured = await self.checked(found, self.watch.hidden, boost)
+            found, measured = await self.checked(found, boost)
         return found, measured
+
+    async def _forecast(self) -> None:
+        """Before the passes. A second one follows the first few, unless the rounds are fixed."""
+        strips = self.strips
+        least, most = await forecast.first(strips, self.probes, _FORECAST * self.outlet.usual)
+        if least > _LOUD_FORECAST:  # each spare would add to the noise of all
+            strips.loud, strips.m = True, min(strips.m, strips.k + _LOUD_SPARES)
+        self._forecasts_again = self.job.settings.rounds is None
+        # A plan sends no bulky passes, and under a limit on epsilon it spends as little as it can.
+        sparing = not self.job.layout.small or self.outlet.most_breadth < math.inf
+        forecast.announce(strips, least, most, sparing or not self._forecasts_again)
 
     def _usual(self, shares: tuple[float, float]) -> float:
         return self.outlet.share(shares[self.warm], ENOUGH if self.warm else math.inf)
@@ -118,8 +131,13 @@ class Course:
             name = f"opening pass {len(self.history) + 1}"
             strips.source.begin(*(("round", round) if round > 0 else (name, None)))
             slack = 0 if self.job.layout.small else pace.moved / 4
-            dose = Dose(pace.exposure, pace.horizon, k, slack=slack)
+            exposure, to_go = pace.exposure, forecast.PASSES - len(self.history)
+            if self._forecasts_again and to_go > 0:
+                exposure = min(exposure, forecast.affordable(self.outlet, to_go))
+            dose = Dose(exposure, pace.horizon, k, slack=slack)
             step = await estimate.stepped(strips, old, dose, turning, pace.is_opening)
+            if self._forecasts_again and to_go == 1:
+                forecast.announce(strips, *forecast.second(strips, step, self.history[-1]), True)
             flat = max(flatness(step.values, k) / 2, 1)
             last = pace.note(step.moved * flat, step.cost * flat, self.spare)
             strips.loud |= not self.warm and len(self.history) > 2 and step.cost > _LOUD
@@ -146,32 +164,46 @@ class Course:
         horizon = max(exposure, _HORIZON * self.outlet.usual * self.warm)
         return Pace(self.outlet, self.job.settings.loss, exposure, first, horizon, opening, count)
 
-    async def checked(
-        self, old: Estimate, hidden: Array, boost: float = 1
-    ) -> tuple[Estimate, Price]:
+    async def checked(self, old: Estimate, boost: float = 1) -> tuple[Estimate, Price]:
         """With the best directions first. `boost` is a factor on the usual exposure."""
-        strips = self.strips
+        strips, outlet, items = self.strips, self.outlet, np.zeros(0)
         strips.source.begin("price")
         found = await gram.ritz(strips, old.frame, strips.m, boost * self._usual(_RITZ))
+        if not self.warm and strips.m < self.job.columns:
+            old, found, items = await self._with_wide_items(old, found)
         usual, spare = self._usual(_VARIANCES), self.spare
         budget = variances.Budget(
             usual, usual + _VARIANCES_SPARE[self.warm] * spare, usual + spare / 2
         )
         found, self.variances = await variances.measured(strips, old.frame, found, budget)
-        exposure = boost * self._usual(_PRICE)
-        most = min(exposure + _CHECK_SPARE[self.warm] * self.spare, _MOST_CHECK)
-        doubt = max(_DOUBT[self.warm], self.before / 5)
-        probing = price.Probing(exposure, max(most, exposure), doubt, self.before)
-        trace = self.variances.trace
-        measured = await price.price(strips, self.probes, old.frame, found, hidden, probing, trace)
-        if self.job.settings.rounds is not None:  # the passes may have ended far from their goal
-            measured = measured._replace(cost=min(measured.cost + (self.missed or 0), 1))
-        return old.turned(strips, found.mix, self.variances.values), measured
+        new = old.turned(strips, found.mix, self.variances.values)
 
-    def is_dearer(self, cost: float) -> bool:
+        sight = self.watch.sight if strips.m < self.job.columns else None
+        outside = Outside.of(strips, self.variances.trace - new.frame.values.sum(), sight)
+        centre, rivals = found.centre @ found.mix, [self.watch.hidden, items]
+        known = price.Found(new.frame, self.variances.deviations, centre, outside, rivals)
+        exposure = boost * self._usual(_PRICE)
+        spare = _CHECK_SPARE[self.warm] * (0.999 * outlet.most - outlet.planned - exposure)
+        probing = price.Probing(exposure, min(spare, _MOST_CHECK), _DOUBT[self.warm], self.before)
+        return new, await price.price(strips, self.probes, known, probing)
+
+    async def _with_wide_items(self, old: Estimate, found: Ritz) -> tuple[Estimate, Ritz, Array]:
+        """Takes in any that the caps have hidden. Also the values of those still outside."""
+        strips, look = self.strips, self._usual(_LOOK)
+        measure = partial(wide.suspects, strips, self.probes, exposure=self._usual(_WIDE))
+        suspects = await measure(old.frame, self.watch.sight.gram)
+        values = estimate.floored(strips, found.values, strips.k)
+        if suspects.may_enter(values[strips.k - 1], values[-1]) and self.spare > look:
+            own = suspects.frame.values.clip(values[-1])
+            old = await self.watch.admitted(old, suspects.frame.w, own, look)
+            found = await gram.ritz(strips, old.frame, strips.m, self._usual(_RITZ), capped=False)
+            suspects = await measure(old.frame, self.watch.sight.gram)
+        return old, found, suspects.likely(values[-1])
+
+    def is_dearer(self, measured: Price) -> bool:
         """Whether a night has lost so much against its parent that it should spend more."""
         before, loss = self.before, self.job.settings.loss
-        dear = cost > _DEARER * before + loss or before < MAX_PRIVACY_COST < cost
+        dear = measured.least > _DEARER * before + loss or before < MAX_PRIVACY_COST < measured.cost
         worth = self.spare > self.outlet.usual and not self.strips.loud
         return dear and worth and self.job.settings.rounds is None
 

@@ -35,7 +35,9 @@ class Ritz(NamedTuple):
         return Ritz(*fields, self.noise, self.cap, self.centre)
 
 
-async def ritz(strips: Strips, frame: Frame, known: int, exposure: float) -> Ritz:
+async def ritz(
+    strips: Strips, frame: Frame, known: int, exposure: float, capped: bool = True
+) -> Ritz:
     """Only what stands out of the noise moves the first `known` directions and their values."""
     outlet, n, k, width = strips.outlet, strips.n, strips.k, len(frame.values)
     name, white = strips.name("ritz"), frame.white(strips.n)
@@ -48,7 +50,9 @@ async def ritz(strips: Strips, frame: Frame, known: int, exposure: float) -> Rit
         return np.asarray(noise * (_NOISE[0] + _NOISE[1] * noise))
 
     cap, kept = math.sqrt(width), 1.0
-    if parts.counts.any():
+    if not capped:
+        cap = frame.largest(strips)
+    elif parts.counts.any():
         cap, kept = cheapest(parts.extended(frame.largest(strips)), 1, cost, _BIAS)
 
     def anchored(_: int, z: Array) -> Array:
@@ -69,6 +73,7 @@ async def ritz(strips: Strips, frame: Frame, known: int, exposure: float) -> Rit
         live, gram = np.count_nonzero(frame.mix, axis=0) > 0, white * sizes
         gram = np.where(live & live[:, None], gram, -np.eye(width) * abs(gram).sum())
         values, mix = (a[..., ::-1] for a in np.linalg.eigh(gram))
+        mix[live, live.sum() :] = 0  # rounding must not bring a zero direction to life
         values = values.clip(0) * (frame.mix @ mix).any(axis=0)
         weights = (frame.values * live) @ np.square(mix)
         doubts = noise * np.sqrt(shares @ np.square(mix)) * weights

@@ -1,6 +1,7 @@
 """The check of a result on the bounded rows: what exact PCA would gain over it.
 
-Random probes show the length of each residual without a pass.
+One release has the components' scores times those on the spares and on random probes. The probes
+show the length of each residual without a pass. It is made again if its noise leaves much doubt.
 """
 
 import math
@@ -8,173 +9,240 @@ from typing import NamedTuple
 
 import numpy as np
 
-from farspan.algorithm.privacy import bounded, passes
-from farspan.algorithm.privacy.gram import Ritz
+from farspan.algorithm.privacy import bounded, passes, shrink
 from farspan.algorithm.privacy.histograms import histograms
 from farspan.algorithm.privacy.lookout import PROBES, Probes
+from farspan.algorithm.privacy.outside import Outside, gain
 from farspan.algorithm.privacy.passes import Frame
 from farspan.algorithm.privacy.strips import Strips
-from farspan.arrays import Array, reciprocal
-from farspan.dataflow.blocks import Block, mapped, mixed
+from farspan.arrays import Array, exp, log, reciprocal
+from farspan.dataflow.blocks import Block, mapped
 
-_CAPS = 0.1  # of the usual exposure
-_BIAS = 1.0  # as `passes.BIAS`
-_DOUBT = 1.8  # deviations that are added to the cost, as understating is the worse fault
-# Of the weakest spare: the variance along a residual, at each end of what chance gives a direction.
-_LEVEL, _CHANCE = (0.5, 0.96), (0.45, 0.82)
-_UNSEEN = 7  # rows at the bound: a crowd that no release shows, and so may be there
-_TIES, _MOST_TIES = 0.5, 0.01  # deviations of a value, up to that one, by which a spare may top it
-_DEAR, _FEW_ROWS = (0.01, 0.025), 2  # costs, and rows at the bound for each of some components
-_ROUGH = 0.1  # rough components touch the true ones too little to show how strong those are
+_CAPS = 0.1  # of a release's exposure, for its histograms
+_VALUE_MU_SQUARED = 4  # the most that one value of a row gets in a release on the probes
+_TAIL_MU_SQUARED = 2  # of the number of rows far over the cap
+_BIAS = 2.0  # as `passes.BIAS`
+_LEAST_GAP = 0.1  # of a value, to the variance along its residual, before that is measured
+_DOUBT = 2  # deviations that are added to the cost, as understating is the worse fault
+_PRECISION = 0.2  # of the cost: what noise may add to it before the release is made again
 _DRIFT = 0.3  # of its cost: the deviation of what a night adds
+_UNSEEN = 4  # rows at the bound: a crowd that the noise of any look may hide
 _MOST_NOISE = 0.25  # on the probes, over a residual's square, for that to be reported
-_FORECASTS = 0.75, 40  # times what the noise alone costs at best, and at worst
+_LEAST_KEPT = 0.99  # of the variance under the cap, for the same
 
 
 class Probing(NamedTuple):
-    """The exposure that a check plans for, and the most that it spends to reach that doubt."""
+    """What a check may spend, and what it need not resolve."""
 
-    usual: float
-    most: float
-    doubt: float
+    usual: float  # the exposure of its first release
+    spare: float  # the most for a second one
+    doubt: float  # a cost that noise may always add
     before: float  # a night's parent's cost, or 0
 
 
+class Found(NamedTuple):
+    """What earlier releases show of a result. The figures are sums of squares."""
+
+    frame: Frame  # the components and then the spares, with their measured values
+    deviations: Array  # of those values
+    centre: Array  # the rows' mean scores
+    outside: Outside
+    rivals: list[Array]  # the values of some directions outside, in lists that may overlap
+
+
 class Price(NamedTuple):
-    """In the products' units."""
+    """The check's result."""
 
     cost: float  # the share of exact PCA's variance that is missed
+    least: float  # about the least that it may be
     residuals: Array  # relative to the values; none if noise hides them
     agreement: float  # about the squared cosine between the components and the exact ones
 
 
-async def _residuals(
-    strips: Strips, outside: Block, frame: Frame, centre: Array, steepness: Array, probing: Probing
-) -> tuple[Array, Array, float]:
-    """Their squares less the noise's part, that part, and the share of variance under the cap.
+class _Products(NamedTuple):
+    """Of the rows' scores. Each component has a column."""
 
-    `centre` is the mean score. `steepness` is each value over its gap to that of its residual.
-    """
-    outlet, n, shape, k = strips.outlet, strips.n, strips.shape, len(frame.values)
-    name, root = strips.name("residuals"), math.sqrt(shape.breadth)
+    probes: Array
+    spares: Array
+    noise: Array  # the deviation of each column's
+    kept: float  # the share of the variance under the cap
+    beyond: float  # about the most that a few rows far over the cap add to a residual
 
-    shift = (centre / np.sqrt(frame.values / n)).astype(np.float32)
-    white = mapped(k, lambda _, z: z - shift, frame.white(n))
 
-    def size(_: int, z: Array, probed: Array, sizes: Array) -> Array:
-        """A row's largest value counts as in a pass, since the probes are a digest of all lines."""
-        length = bounded.row_lengths(probed)
-        reach = np.maximum(length / root, np.minimum(sizes[:, 1], length))
+class _Loss(NamedTuple):
+    """What one release shows of the missed sum of squares."""
+
+    squares: Array  # of the residuals outside the frame, less the noise's part
+    slopes: Array  # about what a unit of each costs
+    inside: float  # what the components would gain from the spares
+    doubt: float  # the deviation of the whole
+    capped: float  # about the most that the cap hides
+    curable: float  # what the noise and the cap add to the cost
+
+
+async def _products(
+    strips: Strips, probed: Block, found: Found, exposure: float, hidden: float
+) -> _Products:
+    """`probed` is as by `Probes.outside`, and `hidden` is a cost that a usual cap may hide."""
+    outlet, n, k, frame = strips.outlet, strips.n, strips.k, found.frame
+    name, values = strips.name("residuals"), frame.values[:k].clip(strips.least_value)
+    # No histogram shows a dozen rows, which may yet make most of a residual. So they are counted.
+    counting = _TAIL_MU_SQUARED / outlet.breadth
+    counting *= counting < exposure / 2
+    units, mu_squared = np.sqrt(values / n), ((1 - _CAPS) * exposure - counting) * outlet.breadth
+    root = math.sqrt(max(mu_squared / _VALUE_MU_SQUARED, 1))
+    scores = mapped(len(frame.values), lambda _, z: z - found.centre.astype(z.dtype), frame.z)
+    white = mapped(k, lambda _, z: z[:, :k] / units.astype(z.dtype), scores)
+    width = PROBES + scores.width - k
+    others = mapped(width, lambda _, a, z: np.hstack([a, z[:, k:]]), probed, scores)
+
+    def size(_: int, z: Array, others: Array, sizes: Array) -> Array:
+        """A row's largest value counts for more, since the probes are a digest of all lines."""
+        peak = np.minimum(sizes[:, 1], bounded.row_lengths(others[:, :PROBES]))
+        reach = np.maximum(bounded.row_lengths(others), root * peak)
         return np.asarray(bounded.row_lengths(z)[:, None] * np.c_[reach, np.ones(len(z))])
 
-    def doubts(caps: Array) -> Array:
-        """About what the noise adds to the cost, at an exposure of 1."""
-        variances = np.square(caps * root) * (outlet.crowding() / outlet.breadth)
-        spread = math.sqrt(2 * PROBES * np.square(steepness).sum())
-        return np.asarray(_DOUBT * variances * spread / (n * frame.values.sum()))
-
     def cost(caps: Array) -> Array:
-        return np.asarray(np.maximum(doubts(caps) / most, probing.doubt / 2))
+        """About what the noise adds to the cost under each."""
+        steepness = values / (values - found.outside.level).clip(_LEAST_GAP * values)
+        spread = math.sqrt(2 * PROBES) * _length(steepness) / (n * values.sum())
+        return np.asarray(np.square(caps) * (_DOUBT * spread * outlet.crowding() / mu_squared))
 
-    most, sized = (
-        probing.most * (1 - _CAPS),
-        mapped(2, size, white, outside, strips.lines.sizes),
-    )
-    parts, lengths = await histograms(outlet, name, strips.shards, sized, _CAPS * probing.usual)
-    cap, kept = shape.longest * math.sqrt(k), 1.0
-    if parts.counts.any():
-        tail = parts.extended(shape.longest * frame.largest(strips))
+    sized = mapped(2, size, white, others, strips.lines.sizes)
+    parts, lengths = await histograms(outlet, name, strips.shards, sized, _CAPS * exposure)
+    most = strips.shape.longest * strips.shape.longest / 2  # that a row adds to a residual
+    largest = most / math.sqrt(values.mean() / n)
+    cap, kept = root * largest, 1.0
+    if parts.counts.any() and cost(np.array(cap)) > hidden:
+        tail = parts.extended(root * most / units.min())
         cap, kept = passes.cheapest(tail, parts.power(lengths), cost, _BIAS)
-    least = probing.usual * (1 - _CAPS)
-    exposure = float(np.clip(doubts(np.array(cap / kept)) / probing.doubt, least, most))
 
-    def unit(_: int, probed: Array) -> Array:
-        return np.asarray(probed * reciprocal(bounded.row_lengths(probed))[:, None])
+    def unit(_: int, others: Array) -> Array:
+        return np.asarray(others * reciprocal(bounded.row_lengths(others))[:, None])
 
-    def weighted(_: int, z: Array, probed: Array, size: Array) -> Array:
-        return np.asarray(z * (bounded.row_lengths(probed)[:, None] * cap / size[:, :1].clip(cap)))
+    def weighted(_: int, z: Array, others: Array, size: Array) -> Array:
+        return np.asarray(z * (bounded.row_lengths(others)[:, None] * cap / size[:, :1].clip(cap)))
 
-    left, right = mapped(PROBES, unit, outside), mapped(k, weighted, white, outside, sized)
-    sums = bounded.outer(
-        strips.site, f"sums of {name}", strips.shards, left, right, (1, cap * root)
-    )
-    probed, deviation, _ = await outlet.small("variance", sums, exposure)
-    units, noise = frame.values / (n * kept * kept), PROBES * deviation * deviation
-    return (np.square(probed).sum(axis=0) - noise) * units, noise * units, kept
+    def cut(_: int, z: Array, others: Array, size: Array) -> Array:
+        """The square of what the cap takes from a row, over the most that it may take."""
+        lengths = (bounded.row_lengths(z) * bounded.row_lengths(others))[:, None]
+        return np.asarray(np.square(lengths * (1 - cap / size[:, :1].clip(cap)) / largest))
 
-
-def gain(values: Array, others: Array) -> float:
-    """What the `values` would gain from directions outside that have those `others`."""
-    count = min(len(values), len(others))
-    return float((np.sort(others)[::-1][:count] - np.sort(values)[:count]).clip(0).sum())
-
-
-def _expected(measured: float, doubt: float, before: float) -> float:
-    """A measured loss with its doubt. If that is large, a parent's may say more."""
-    spread, high = _DRIFT * before, measured + _DOUBT * doubt
-    if not measured - 2 * doubt < before < high or doubt < spread:
-        return high
-    share = spread * spread / (spread * spread + doubt * doubt)
-    return before + share * (high - before)
+    left, right = mapped(width, unit, others), mapped(k, weighted, white, others, sized)
+    sums = bounded.outer(strips.site, f"sums of {name}", strips.shards, left, right, (1, cap))
+    products, deviation, _ = await outlet.small("variance", sums, mu_squared / outlet.breadth)
+    on_probes, on_spares = np.split(products * (units / kept), [PROBES])
+    seen = _Products(on_probes, on_spares, deviation * units / kept, kept, 0)
+    if not counting:
+        return seen
+    cuts = mapped(1, cut, white, others, sized)
+    sums = bounded.vectors(strips.site, f"tail of {name}", strips.shards, cuts)
+    ((rows,),), deviation, _ = await outlet.small("variance", sums, counting)
+    return seen._replace(beyond=float(rows * most * (rows > _DOUBT * deviation)))
 
 
-async def price(
-    strips: Strips,
-    probes: Probes,
-    frame: Frame,
-    found: Ritz,
-    hidden: Array,
-    probing: Probing,
-    trace: float,
-) -> Price:
-    """Of the first k directions of `found`. `hidden` are the values of any trends outside it."""
-    n, k, (values, spares) = strips.n, strips.k, np.split(found.values, [strips.k])
-    own = frame._replace(mix=frame.mix @ found.mix[:, :k], values=values.clip(strips.least_value))
-    # A residual's worth depends on the variance along it, which lies between chance and the spares.
-    weakest = spares[-1] if len(spares) else values[-1]
-    chance = (trace - values.sum()) * (1 / strips.effective_count + 1 / n)
-    flat = float(np.interp(chance / (weakest or 1), _CHANCE, (0, 1)))
-    gaps = own.values - weakest * (_LEVEL[0] + flat * (_LEVEL[1] - _LEVEL[0]))
-    centre = found.centre @ found.mix[:, :k]
-    outside, steepness = await probes.outside(own), own.values / gaps
-    signed, noise, kept = await _residuals(strips, outside, own, centre, steepness, probing)
-    squares = signed.clip(0)
-    slopes = 2 * reciprocal(gaps + np.sqrt(gaps * gaps + 4 * squares))
-    doubts = slopes * (squares + noise) * math.sqrt(2 / PROBES)
-    whole, doubt = values.sum(), math.sqrt(doubts @ doubts)
-    missed = _expected(max(slopes @ signed, 0), doubt, probing.before * whole)
-    missed += _BIAS * (1 - kept) * (1 - kept) * whole
-    unseen = strips.shape.longest**2 * (1 if len(strips.items.full) else _UNSEEN)
-    rivals = np.r_[spares + found.doubts[k:], hidden, unseen]
-    missed += gain(values * (1 - _TIES * min(found.noise, _MOST_TIES)) - found.doubts[:k], rivals)
-    # A dear job may also lack whole directions that live in a few rows.
-    dear = float(np.interp(missed / (whole or 1), _DEAR, (0, 1)))
-    missed += dear * min(_FEW_ROWS * min(k, 8) * strips.shape.longest**2, 2 * missed)
-    missed *= 1 + _ROUGH * (dear + strips.loud)
-    turned = slopes * squares * reciprocal(np.sqrt(gaps * gaps + 4 * squares))
-    agreement = float(1 - (1 + flat) * np.median(turned))
-    sure = (values - found.errors[:k]).clip(0)
-    captured = max(values.sum() - math.sqrt(found.errors[:k] @ found.errors[:k]), 0)
-    cost = min(missed / (captured + missed or 1), 1) if captured else 1.0
-    clear = (noise <= _MOST_NOISE * squares).all() and kept > 0.99 and sure.all()
-    residuals = (np.sqrt(squares) * reciprocal(values))[: k * clear]
-    return Price(float(cost), residuals, agreement)
+def _slopes(gaps: Array, squares: Array) -> Array:
+    """What a direction gains, over the square of its product with one that is a gap weaker."""
+    return np.asarray(2 * reciprocal(gaps + np.sqrt(gaps * gaps + 4 * squares)))
 
 
-async def forecast(strips: Strips, probes: Probes, exposure: float) -> tuple[float, float]:
-    """About the least and the most that a first job's noise will cost.
+def _inside(found: Found, seen: _Products) -> tuple[float, float]:
+    """What the components would gain from the spares, and the deviation of that."""
+    if not seen.spares.size:
+        return 0.0, 0.0
+    k, squares, noise = len(seen.noise), np.square(seen.spares), np.square(seen.noise)
+    values = (found.frame.values - found.deviations / 2)[:k]
+    spares = (found.frame.values + found.deviations / 2)[k:]
+    shares = shrink.shares((squares / noise).ravel(), np.zeros(squares.size, np.intp))
+    gram = np.diag(np.r_[values, spares])
+    gram[k:, :k] = seen.spares * np.sqrt(shares.reshape(squares.shape))
+    slopes = _slopes(abs(values - spares[:, None]), squares.sum(axis=0))
+    doubt = 2 * math.sqrt((slopes * slopes * squares * noise).sum())
+    return max(float(np.linalg.eigvalsh(gram)[-k:].sum() - values.sum()), 0), doubt
 
-    The probes' Gram matrix shows the sum of all eigenvalues' squares. What the items' own spreads
-    and chance do not explain of that lies in the components at best, and in none of them at worst.
-    """
-    n, k, scores = strips.n, strips.k, mixed([probes.scores], np.eye(PROBES) / PROBES**0.5)
-    gram, noise = await probes.gram(scores, strips.shape.longest, exposure)
-    seen = np.square(gram[np.tril_indices(PROBES, -1)]).mean() * PROBES * PROBES
-    doubt = (seen + (noise * PROBES) ** 2) * 4 / PROBES
-    together = max(seen + doubt - (noise * PROBES) ** 2 - strips.trace**2 / n, 0)
-    widest = np.sort(strips.spreads)[::-1][:k].clip(strips.least_value)
-    chance = np.square(np.sqrt(widest) + math.sqrt(strips.trace / n))
-    best = np.minimum(chance + math.sqrt(together / k), max(strips.trace / k, chance.min()))
-    variance = strips.usual_noise(strips.m, strips.outlet.usual)
-    least, most = (float(strips.noise_cost(variance, values)[0]) for values in (best, chance))
-    return min(_FORECASTS[0] * least, 1), min(_FORECASTS[1] * max(most, least), 1)
+
+def _loss(found: Found, seen: _Products) -> _Loss:
+    values = (found.frame.values - found.deviations)[: len(seen.noise)].clip(0)
+    noise = PROBES * np.square(seen.noise)
+    squares = np.square(seen.probes).sum(axis=0) - noise
+    blur = math.sqrt(2 / PROBES)  # of a square on the probes
+    slopes = _slopes((values - found.outside.level).clip(0), np.maximum(squares, blur * noise))
+    inside, doubt = _inside(found, seen)
+    # A square that has come out low also makes its own doubt seem low.
+    most = squares.clip(0) + noise * (1 + _DOUBT * blur / math.sqrt(len(values)))
+    doubt = math.hypot(doubt, blur * _length(slopes * most))
+    curable = _DOUBT * (doubt - blur * _length(slopes * squares.clip(0)))
+    capped = np.square(1 - seen.kept) * values.sum()
+    capped += _slopes(values.mean(), np.square(seen.beyond)) * np.square(seen.beyond)
+    return _Loss(squares, slopes, inside, doubt, float(capped), curable + _BIAS * float(capped))
+
+
+def _length(vector: Array) -> float:
+    return math.sqrt(np.square(vector).sum())
+
+
+def _residuals(found: Found, seen: _Products, loss: _Loss) -> Array:
+    """Their lengths over the values, unless noise or the cap may have much changed one."""
+    k, noise = len(seen.noise), np.square(seen.noise)
+    values, deviations = found.frame.values[:k], found.deviations[:k]
+    squares = loss.squares + (np.square(seen.spares) - noise).sum(axis=0).clip(0)
+    unmeasured = deviations * deviations.max()  # about the square of two components' product
+    clear = (np.maximum(PROBES * noise, unmeasured) < _MOST_NOISE * squares) & (values > 0)
+    if not clear.all() or seen.kept < _LEAST_KEPT or seen.beyond:
+        return np.zeros(0)
+    # The probes blur each square, so the differences among them count only as far as they top that.
+    logs = log(squares / values)
+    share = 1 - 2 / max(PROBES * logs.var(), 2)
+    return np.sqrt(exp(logs.mean() + share * (logs - logs.mean())) / values)
+
+
+def _cost(strips: Strips, found: Found, loss: _Loss, deviations: float) -> float:
+    """The share that is missed, if the loss is so many deviations over what was measured."""
+    outside, (values, spares) = found.outside, np.split(found.frame.values, [strips.k])
+    linear = max(max(float(loss.slopes @ loss.squares), 0) + deviations * loss.doubt, 0)
+    linear += loss.capped * (deviations > 0)
+    # The residuals take up the doubt, so that the model of the spectrum sees that case.
+    squares = loss.squares.clip(0) if loss.slopes @ loss.squares > 0 else np.ones(len(values))
+    squares = squares * linear / (loss.slopes @ squares or 1)
+    lifted = outside.lifted(values, np.sqrt(squares), np.r_[values, spares[spares > 0]].min())
+    unseen = np.square([strips.shape.longest]) * (1 if len(strips.items.full) else _UNSEEN)
+    rivals = outside.rivals(strips.k, values[-1]), *found.rivals, unseen
+    missed = (lifted - values).sum() + max(gain(lifted, each) for each in rivals)
+    missed = max(min(missed, outside.total), linear) + loss.inside
+    captured = max(values.sum() - _length(found.deviations[: strips.k]), 0)
+    return float(missed / (captured + missed)) if captured else 1.0
+
+
+def _blended(least: float, most: float, before: float) -> float:
+    """A night's cost. If the check leaves much doubt and agrees with its parent, that says more."""
+    spread, doubt = _DRIFT * before, (most - least) / (1 + _DOUBT)
+    if not before or not least < before < most or doubt < spread:
+        return most
+    return before + (most - before) * spread * spread / (spread * spread + doubt * doubt)
+
+
+async def price(strips: Strips, probes: Probes, found: Found, probing: Probing) -> Price:
+    """Of the first k directions that were `found`."""
+    values, before = found.frame.values[: strips.k], probing.before
+    probed, gaps = await probes.outside(found.frame), (values - found.outside.level).clip(0)
+
+    async def measured(exposure: float, hidden: float) -> tuple[_Loss, Price]:
+        seen = await _products(strips, probed, found, exposure, hidden)
+        loss = _loss(found, seen)
+        least, most = (_cost(strips, found, loss, each) for each in (-1, _DOUBT))
+        turned = loss.squares.clip(0) * np.square(_slopes(gaps, loss.squares.clip(0)))
+        flatness = found.outside.flatness(found.frame.values[-1])
+        agreement = float(1 - (1 + flatness * flatness) * np.median(turned / (1 + turned)))
+        cost, residuals = _blended(least, most, before), _residuals(found, seen, loss)
+        return loss, Price(cost, least, residuals, agreement)
+
+    loss, first = await measured(probing.usual, 0)
+    whole, allowed = float(values.sum()) or 1.0, max(probing.doubt, _PRECISION * first.least)
+    exposure = 2 * probing.usual * loss.curable / (allowed * whole)
+    if first.cost < (1 - _DRIFT) * before - probing.doubt:  # perhaps only as the cap is lower
+        exposure = max(exposure, 3 * _TAIL_MU_SQUARED / strips.outlet.breadth)
+    elif first.cost < (1 + _DRIFT) * before + allowed:
+        return first
+    if (exposure := min(exposure, probing.spare)) < 2 * probing.usual:
+        return first
+    return (await measured(exposure, loss.capped / whole))[1]

@@ -79,6 +79,12 @@ class Watch:
         self.hidden, self.kept = np.maximum(rises, self.sight.standing), self.kept or self.sight.now
         return found
 
+    async def admitted(self, found: Estimate, w: Block, values: Array, exposure: float) -> Estimate:
+        """Merges directions with those values into a first job's, and then looks anew."""
+        found = await _merged(self._strips, found, [_Scouts(w, values)], exposure, capped=False)
+        self.kept = None
+        return await self.searched(found, exposure, 0, False)
+
     async def _search(self, found: Estimate, blurred: bool, step: float) -> Estimate:
         """Afterwards, the sight has only those trends that the search may have missed."""
         strips = self._strips
@@ -263,7 +269,7 @@ async def _stepped(
 
 
 async def _merged(
-    strips: Strips, old: Estimate, scouts: list[_Scouts], exposure: float
+    strips: Strips, old: Estimate, scouts: list[_Scouts], exposure: float, capped: bool = True
 ) -> Estimate:
     """The best directions of both."""
     m, a, values = strips.m, old.frame, np.concatenate([each.values for each in scouts])
@@ -272,7 +278,7 @@ async def _merged(
     mix = np.pad(a.mix, [(0, size) for size in b.mix.shape])
     mix[len(a.mix) :, m:] = b.mix
     both = Frame(a.strips + b.strips, a.scores + b.scores, mix, np.r_[a.values, b.values])
-    found = await gram.ritz(strips, both, m, exposure)
+    found = await gram.ritz(strips, both, m, exposure, capped)
     values = estimate.floored(strips, found.values[:m], strips.k)
     order = estimate.beside_noise(found.mix[:m, :m], a.values, values)
     order = np.vstack([order, np.pad(found.mix[m:, :m], ((0, 0), (0, 1)))])

@@ -6,7 +6,7 @@ import numpy as np
 
 from farspan.accountant import DELTA, epsilon_of
 from farspan.algorithm.parent import read_parent
-from farspan.algorithm.privacy import estimate, state, variances
+from farspan.algorithm.privacy import estimate, forecast, state, variances
 from farspan.algorithm.privacy.course import ENOUGH, Course
 from farspan.algorithm.privacy.estimate import Estimate
 from farspan.algorithm.privacy.passes import Frame
@@ -15,10 +15,8 @@ from farspan.algorithm.privacy.strips import Strips
 from farspan.algorithm.publish import Components
 from farspan.arrays import Array
 from farspan.dataflow.blocks import Block, Deferred, inner, mapped, mixed
-from farspan.errors import Refused
 from farspan.specs import (
     MIN_RELIABILITY,
-    Forecast,
     Privacy,
     Quality,
 )
@@ -28,15 +26,11 @@ _KEPT_IN_FRAME = 0.5  # of a direction
 
 async def solve(strips: Strips) -> Components:
     """Refuses the job if its forecast or its measured cost is over the limit."""
-    outlet, source, warm = strips.outlet, strips.source, strips.job.layout.inherited > 0
+    source, warm = strips.source, strips.job.layout.inherited > 0
     await strips.measure()
     course = Course(strips, await source.parent_solution() if warm else None)
-    if not warm:
-        least, most = await course.forecast()
-        source.note_forecast(Forecast(least, most, epsilon_of(outlet.usual * outlet.breadth)))
-        _check(strips, least, most)
     found, measured = await course.run()
-    _check(strips, measured.cost, measured.cost)
+    forecast.refuse_if_dear(strips, measured.cost, measured.cost)
     return await _components(course, found, measured)
 
 
@@ -123,17 +117,3 @@ async def _along_parent(course: Course, frame: Frame) -> Array:
     _, scores = strips.multiplied(Block(width, old), False)
     sums, deviation = await variances.squares(strips, scores, exposure)
     return np.asarray(np.minimum(most, sums + 2 * deviation))
-
-
-def _check(strips: Strips, least: float, most: float) -> None:
-    job = strips.job
-    if least <= (limit := job.max_privacy_cost):
-        return
-    enough = min(1, math.ceil(most * 1000) / 1000)
-    cost = f"{least:.2%}" + f" to {most:.2%}" * (most > least)
-    raise Refused(
-        f"privacy would cost about {cost} of the variance that exact PCA captures, and "
-        f"max_privacy_cost is {limit:g}. Either accept the cost with --max-privacy-cost "
-        f"{enough:g}{' (1 accepts any)' * (enough < 1)}, on this job or with `farspan model set "
-        f"{job.model.name}`, or have every site choose the open policy (--policy open)"
-    )

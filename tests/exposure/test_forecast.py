@@ -1,0 +1,33 @@
+"""The forecast that follows a cold job's opening passes, on real nodes."""
+
+import json
+
+import pytest
+
+from farspan.config import EXPOSURE_LIMIT
+from farspan.sim.federation import Federation
+from tests.engine.harness import Run
+from tests.exposure.test_federation import farspan, separate
+from tests.privacy.test_price import generated
+
+
+@pytest.fixture(scope="module")
+def federation(tmp_path_factory):
+    with Federation(tmp_path_factory.mktemp("sites"), ["a", "b", "c"], wan=None, threads=1) as sim:
+        yield sim
+
+
+def plan(federation, run, *options):
+    return json.loads(farspan(federation, "job", "plan", run.name, "--json", *options))
+
+
+def test_a_plan_brackets_the_cost_and_its_passes_are_then_free(federation):
+    run = Run(federation, generated(30_000, 400, 20, sites=3), 8)
+    separate(federation, run)
+    before = plan(federation, run)
+    assert 0 < before["exposure"]["c"]["spent"] < EXPOSURE_LIMIT / 20
+    quality, forecast = run.fit().manifest.solution.quality, before["forecast"]
+    assert quality.privacy_cost / 10 < forecast["least_cost"] < 2 * quality.privacy_cost
+    assert quality.privacy_cost < forecast["most_cost"]
+    after = plan(federation, run, "--no-forecast")
+    assert after["exposure"]["c"]["spent"] == pytest.approx(quality.exposure)

@@ -1,0 +1,36 @@
+"""First jobs of benchmarks/fresh_jobs.py whose costs were once false, and their forecasts."""
+
+from pathlib import Path
+
+import pytest
+
+UNDERSTATED = {
+    "the check's noise topped the residuals": 380,
+    "the same, beside crawlers": 301,
+    "a flat spectrum of large values": 266,
+    "a flat spectrum of ones": 392,
+    "a third of the columns are components": 264,
+    "heavy users' items just top the components": 757,
+}
+
+
+@pytest.fixture
+def run(monkeypatch):
+    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "benchmarks")
+    import fresh_jobs
+
+    return lambda seed: fresh_jobs.run(seed, None)[1]
+
+
+@pytest.mark.parametrize("name", UNDERSTATED)
+def test_a_job_of_ten_thousand_rows_reports_about_what_it_misses(run, name):
+    verdict = run(UNDERSTATED[name])
+    assert not {"error", "understated"} & set(verdict.faults), verdict
+    assert verdict.reported < 3 * verdict.missed + 1e-3, verdict
+
+
+@pytest.mark.parametrize("seed", [494, 701])
+def test_items_whose_variance_lies_in_thirty_large_values_become_components(run, seed):
+    """The passes' caps hide them. Without them, these jobs miss 34% and 17%."""
+    verdict = run(seed)
+    assert verdict.missed < 0.06 and "understated" not in verdict.faults, verdict
