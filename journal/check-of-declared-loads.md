@@ -64,7 +64,8 @@ Two more runs of the races did not end. Seed 2 was stopped when it met the repea
 
 ## What is open
 
-**With two private sites, the campaign failed on 144e646, and has not been run since.** No fault is the cause: every version has its twin's bits and the right number of rows.
+**With two private sites, the campaign failed on 144e646, and passed once the [variances](private-variances.md) were measured, under [new limits](changed-tests.md#tests-that-changed-with-measured-variances) for those.**
+No fault is the cause: every version has its twin's bits and the right number of rows.
 
 - Two versions with k = 56 miss 59.8% and 56.3% of the variance, and report costs of 45.0% and 41.8%, which is past the bound.
   `test_high_costs.py` showed it in one process. Since 064e823 that case is just within its bound, and `tests/known/test_fresh_jobs.py` has others that are not.

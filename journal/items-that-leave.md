@@ -18,6 +18,8 @@ Two of 12 usual nights at sites with different catalogues counted twice, for eig
 
 ## What failed
 
+- **Trusting the fit of a small group.** Once items of few rows had no line, and so no odds, 3% of the large items that had left were published again within ten nights. A move of 2.5 deviations among some 60 forgotten items got a gain of 0.57,
+  and the next night took the result for a sure mass. A move must now be clear in its item or in its whole group, and none of 156 came back in 40 nights.
 - **Suspecting the items of a component that has vanished,** so that the next night counts again. It was meant for 40 erased users who shared 30 items. But they had made no component: those items held under 0.2% of the squared loadings. It was removed.
 - **Testing all items of like mass together** finds that club on the first night in none of 8 runs, and on the second in one. Each item falls by 80, and a night's deviation is 115, since other rows have ratings up to 5.
 

@@ -34,12 +34,23 @@ The worst variance's error, with the stated one in brackets. A night has its par
 
 Those stated errors covered 4 deviations. They now cover 4.5, since a fault campaign checks some hundred variances.
 
+On cases 200 to 259 of `benchmarks/fresh_jobs.py`, which nothing was tuned on, each with two nights, none of 180 versions was off by more than it stated, and one stated nothing. One of 240 in the tuning cases had been, at 4 deviations.
+
+| versions | the worst variance's error: median, and 9th decile | the stated error over that, median | the total's largest error |
+| --- | --- | --- | --- |
+| First jobs | 0.25%, 3.0% | 6.5 | 0.38% |
+| Nights on the same rows | 0.52%, 3.7% | 15 | 0.38% |
+| Nights with 2% new rows | 0.64%, 6.5% | 8.2 | 1.2% |
+
+So the stated error is true, but still wide. In 0.5.0 those ratios were 15, 21 and 13, on the tuning cases. It allows for the unseen cell, and a night's takes no credit for its parent.
+
 ## Other ways
 
 - **No cap but the row bound.** That is unbiased, and its error bar is a proof. But one row at the bound is 5 to 62% of the weakest variance in the first four cases above, and the largest real row only 0.2 to 1.1%. So the noise would be 10 to 100 times larger.
 - **The rounding of the other small sums,** to a 4,096th of the bound. A usual squared score is about one such step, and most are far less. This was ruled out on paper, and the release has 22 bits.
 - **A night's own figures alone.** Their deviation is 1 to 3% on 20,000 rows. So a night takes an eighth of its difference from the parent, unless a value or all together have moved by 3 deviations.
   At 2.5 deviations, one of five test nights threw a good parent away, and was 3.7% off. The average lags where a move is hidden in the noise: a night with an exposure of 0.001, whose components improved by half, stayed 32% too low. The stated error includes that distance.
+- **Raising the caps 8 or 32 times** for a crowd. They still took up to half of each of ten rows, which is too little to show again. They now rise 256 times, up to the row bound.
 - **Taking the mean's error off only once.** Beside incomes, a night's means were ten times a weak score's deviation off, and its variances were then 80 to 400% off. Each try now centres the scores by the last one's.
 
 ## Limits

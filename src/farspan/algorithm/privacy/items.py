@@ -128,7 +128,12 @@ def _gains(seen: Array, old: Array, noise: float, usual_value: float, warm: bool
     """Items that had like sums show together how far theirs have moved."""
     known = warm * _known(old, noise, usual_value)
     groups = np.frexp(abs(old) / noise)[1].clip(-3, shrink.GROUPS - 5) + 4
-    moved = shrink.shares(np.square(seen - old) / (known + noise * noise), groups * (old != 0))
+    squares, groups = np.square(seen - old) / (known + noise * noise), groups * (old != 0)
+    moved = shrink.shares(squares, groups)
+    if warm:  # later nights take a move for true, so it must be clear in its item or its group
+        together = np.bincount(groups, np.minimum(squares, _CLEAR * _CLEAR) - 1)
+        stirred = together > _CLEAR * (np.sqrt(2 * np.bincount(groups)) + _CLEAR)
+        moved = moved * (stirred[groups] | (squares > _CLEAR * _CLEAR))
     return shrink.gains(moved, known, noise * noise)
 
 
@@ -181,6 +186,8 @@ async def counted(
     own = sums(f"moments {outlet.planned}", (survey.row_bound, survey.value_bound))
     count = partial(_seen, outlet, job, "moments", own, centred=bool(offsets.any()))
     seen = await count(exposure := outlet.share(*_SHARES[warm]))
+    if np.array_equal(seen.sums, seen.mass):  # no value is negative, so a negative mean is noise
+        old = old._replace(mass=np.where(old.stated | (old.mean >= 0), old.mass, -abs(old.mass)))
     odds = await compute(_odds, survey, seen, old)
     most = min(_RECOUNT_SHARE * (outlet.most - outlet.usual), _MOST_RECOUNT)
     if most > 2 * exposure and absence.are_undecided(odds[old.watched], old.odds[old.watched]):
