@@ -2,6 +2,7 @@
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from types import SimpleNamespace
 
 import pytest
@@ -54,9 +55,11 @@ def test_the_oldest_jobs_that_fit_run_and_a_newer_one_yields_between_its_steps(c
             assert [(await asking(site, job)).done() for job in "bc"] == [True, True]
             with site.entered("a", 1, 0.4):
                 oldest = await asking(site, "a")
-                assert site.ahead_of("a") == ["b", "c"]
-                assert (await asking(site, "b")).done()
                 newest = await asking(site, "c")
+                assert site.ahead_of("a") == ["c"]
+                assert (await asking(site, "b")).done()
+                clock.now_s += turns.COMPUTING_S
+                site.note_work("b")
                 await oldest
                 assert site.ahead_of("c") == ["a", "b"] and not newest.done()
                 assert (await asking(site, "tiny")).done()
@@ -77,6 +80,45 @@ def test_a_job_keeps_its_place_only_while_it_computes(clock):
                 assert site.ahead_of("next") == ["stuck"]
             clock.now_s += turns.IDLE_S
             await waiting
+
+    asyncio.run(main())
+
+
+def test_sites_that_began_with_different_jobs_settle_on_the_oldest(clock):
+    async def main():
+        one, other = sites = turns.Turns(), turns.Turns()
+        with ExitStack() as jobs:
+            for site in sites:
+                jobs.enter_context(site.entered("old", 1, 3.0))
+                jobs.enter_context(site.entered("new", 2, 3.0))
+            await one.wait("old")
+            await other.wait("new")
+            new, old = await asking(one, "new"), await asking(other, "old")
+            clock.now_s += turns.COMPUTING_S
+            assert other.ahead_of("old") == []
+            await old
+            also_new = await asking(other, "new")
+            for site in sites * 3:
+                assert (await asking(site, "old")).done()
+                assert site.ahead_of("new") == ["old"]
+            clock.now_s += turns.IDLE_S
+            await asyncio.gather(new, also_new)
+
+    asyncio.run(main())
+
+
+def test_a_job_whose_attempts_keep_failing_lets_newer_ones_run_between_them(clock):
+    async def main():
+        site = turns.Turns()
+        with site.entered("failing", 1, 3.0), site.entered("next", 2, 3.0):
+            for _ in range(3):
+                await site.wait("failing")
+                waiting = await asking(site, "next")
+                assert site.ahead_of("next") == ["failing"]
+                site.give_up("failing")
+                assert site.ahead_of("next") == []
+                await waiting
+                clock.now_s += turns.COMPUTING_S
 
     asyncio.run(main())
 

@@ -447,6 +447,7 @@ class Participant:
             restart=allowance.restarts(self._site, definition.request, definition.parent),
             forecast=definition.request.forecast,
             all_decide=plan.all_decide,
+            submitted_us=definition.submitted_us,
         )
 
     def _note(self, progress: Progress) -> None:

@@ -82,6 +82,7 @@ class Attempts:
             except Unavailable as error:
                 logger.warning("job %s resumes: %s", order.job, error)
                 timeline.interrupt(str(error))
+                self._turns.give_up(order.job)
             finally:
                 timeline.tick()
             await asyncio.sleep(pause_s)

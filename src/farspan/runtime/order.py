@@ -31,6 +31,7 @@ class Order(Struct, frozen=True, kw_only=True):
     restart: bool = False  # it is cold only since no night can start from the parent
     forecast: bool = False  # as in `JobRequest`
     all_decide: bool = False  # as in `Job`
+    submitted_us: int = 0  # by its home's clock; ranks the jobs that take turns
 
     @property
     def start(self) -> int | None:

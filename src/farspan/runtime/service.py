@@ -89,7 +89,7 @@ class Engine:
         rows, entries = self._rows.size_bound(order.cut)
         shard_bytes = BUILD_BYTES_PER_ENTRY * entries // shard_count(rows, entries, order.columns)
         need = least_share(self._budget_bytes(leads=True), _shape(order), shard_bytes)
-        with self._turns.entered(order.job, order.cut.time_us, need):
+        with self._turns.entered(order.job, order.submitted_us, need):
             return await attempts.run(on_progress)
 
     def _budget_bytes(self, leads: bool) -> int:

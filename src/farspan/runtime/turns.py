@@ -1,8 +1,13 @@
 """Jobs take turns where a site's memory has no room for one task of each.
 
-A job waits only between its steps, when all that it holds is state that can go to disk. The oldest
-jobs go first, so that all sites favour the same ones. A job that has had nothing to compute for a
-while gives up its place, so that no job can wait for ever on one that waits for another site.
+A job waits only between its steps, when all that it holds is state that can go to disk. Every job
+needs every site, and sites do not agree on turns, so three rules prevent a deadlock:
+
+1. All sites rank the jobs alike, the oldest first.
+2. A job waits for a newer one only while that computes here, and a newer one begins no step
+   meanwhile. So waits for other sites all point to older jobs, and cannot form a cycle.
+3. A job keeps newer ones waiting only while it gets on. It gives up its turn when its attempt
+   fails, or when it has had nothing to compute for `IDLE_S`.
 """
 
 import math
@@ -15,20 +20,20 @@ from farspan.concurrency import Wakeup
 from farspan.errors import Unavailable
 
 IDLE_S = 5.0
-_LOOK_S = 0.5
+COMPUTING_S = 1.0  # a job that computes is noted twice in this time
+_LOOK_S = 0.25
 
 
 @dataclass
 class _Job:
     name: str
-    since_us: int
+    submitted_us: int
     need: float  # as a share of the room for work
-    worked_s: float = -math.inf  # when it last did, unless it has given up its place
+    worked_s: float = -math.inf  # when it last computed, or began a step
     waiters: int = 0
 
-    @property
-    def runs(self) -> bool:
-        return time.monotonic() < self.worked_s + IDLE_S
+    def worked_within(self, seconds: float) -> bool:
+        return time.monotonic() < self.worked_s + seconds
 
 
 class Turns:
@@ -39,9 +44,12 @@ class Turns:
         self._changed = Wakeup()
 
     @contextmanager
-    def entered(self, job: str, since_us: int, need: float) -> Iterator[None]:
-        """`need` is the share of a node's room for work that the job cannot do without."""
-        own = self._jobs[job] = _Job(job, since_us, need)
+    def entered(self, job: str, submitted_us: int, need: float) -> Iterator[None]:
+        """`need` is the share of a node's room for work that the job cannot do without.
+
+        `submitted_us` must be the same at every site.
+        """
+        own = self._jobs[job] = _Job(job, submitted_us, need)
         try:
             yield
         finally:
@@ -56,9 +64,6 @@ class Turns:
         own.waiters += 1
         try:
             while self._ahead_of(own):
-                if own.runs:
-                    own.worked_s = -math.inf
-                    self._changed.fire()
                 await self._changed.wait(_LOOK_S)
             own.worked_s = time.monotonic()
             if own.waiters > 1:
@@ -68,8 +73,14 @@ class Turns:
 
     def note_work(self, job: str) -> None:
         """Some node has just computed for the job."""
-        if (own := self._jobs.get(job)) and not own.waiters:
+        if own := self._jobs.get(job):
             own.worked_s = time.monotonic()
+
+    def give_up(self, job: str) -> None:
+        """Let newer jobs run until the job asks again."""
+        if own := self._jobs.get(job):
+            own.worked_s = -math.inf
+            self._changed.fire()
 
     def ahead_of(self, job: str) -> list[str]:
         """The jobs that it waits for."""
@@ -79,13 +90,15 @@ class Turns:
     def _ahead_of(self, own: _Job) -> list[str]:
         if own not in (chosen := self._chosen()):
             return [other.name for other in chosen]
-        running = [other for other in self._jobs.values() if other.runs]
-        return [] if own in running or _fits(own, running) else [other.name for other in running]
+        others = (job for job in self._jobs.values() if job is not own)
+        computing = [job for job in others if job.worked_within(COMPUTING_S)]
+        return [] if _fits(own, computing) else [job.name for job in computing if job not in chosen]
 
     def _chosen(self) -> list[_Job]:
+        """The oldest jobs that fit, of those that have something to do."""
         chosen: list[_Job] = []
-        for job in sorted(self._jobs.values(), key=lambda job: (job.since_us, job.name)):
-            if (job.waiters or job.runs) and _fits(job, chosen):
+        for job in sorted(self._jobs.values(), key=lambda job: (job.submitted_us, job.name)):
+            if (job.waiters or job.worked_within(IDLE_S)) and _fits(job, chosen):
                 chosen.append(job)
         return chosen
 
