@@ -22,10 +22,11 @@ from farspan.dataflow.blocks import Block, combine, inner, mapped, mixed
 from farspan.specs import Lookout
 
 RISE = 0.1  # of the weakest component: a rise that a night should see, and search for
-_STEP_SHARE = 0.05  # of a job's spare exposure, for each step of a search. It has up to 12.
+_STEP_SHARE = 0.05  # of a job's spare exposure, for each step of a search. It has up to 15.
 _MOST_STEP = 0.025
 _FIRST_STEPS = 2  # for a first job's last look, which its nights rest on
 _FANS_STEPS = 2  # for the first pass
+_MOST_FANS_STEPS = 6  # the same, if there are few fans
 _LAST_STEPS = 2  # for the last pass, whose noise stays in the result
 _CAPS = 0.15  # of a pass's exposure, for histograms that show a few dozen fans
 _FEW = 50  # fans, which those may miss
@@ -36,6 +37,7 @@ _MOST_SEARCHES = 2
 _FAN = 2.5  # deviations of a row's cosine with a trend, from which it counts at all
 _SURE_FAN = 4  # and from which it counts in full
 _AUDIBLE = 3  # deviations of a pass's noise: the fewest fans that are worth a search
+_CLEAR = 8  # the same: fans whose sum needs no more exposure
 _CLIMBING = 1.08  # times its last value: a scout that another pass would improve
 _BLURRED = 0.8  # of the weakest component: a blur that may hide a trend
 
@@ -89,12 +91,15 @@ class Watch:
         """Afterwards, the sight has only those trends that the search may have missed."""
         strips = self._strips
         strips.source.begin("search")
-        fans = await _fans(strips, self._probes, self.sight, blurred, _FANS_STEPS * step)
+        notable = self._notable(found)
+        wanted = max(((_CLEAR / each.rows) ** 2 for each in notable), default=0)
+        exposure = float(np.clip(wanted, _FANS_STEPS * step, _MOST_FANS_STEPS * step))
+        fans = await _fans(strips, self._probes, self.sight, blurred, exposure)
         # A weak trend may be the rest of a direction that is known, so its plain sum counts too.
         plain = _Scouts(fans, np.full(fans.width, found.frame.values[-1]))
         scouts = [plain] if self.kept and self.sight.trends else []
         if blurred or any(each.most > found.frame.values[-1] for each in self.sight.trends):
-            few = [each.rise / each.rows for each in self._notable(found) if each.rows < _FEW]
+            few = [each.rise / each.rows for each in notable if each.rows < _FEW]
             scouts = await _refined(strips, fans, found.frame, max(few, default=0), step) + scouts
         if scouts:
             found = await _merged(strips, found, scouts, step)
@@ -137,7 +142,7 @@ class _Scouts(NamedTuple):
 
 
 def _is_audible(trend: Trend, step: float) -> bool:
-    return trend.rows * math.sqrt(_FANS_STEPS * step) > _AUDIBLE
+    return trend.rows * math.sqrt(_MOST_FANS_STEPS * step) > _AUDIBLE
 
 
 async def _refined(
