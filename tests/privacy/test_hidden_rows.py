@@ -128,7 +128,7 @@ def test_nights_on_unchanged_rows_beside_small_sites_hunt_no_trend():
     sites, result = [x[places == site] for site in range(6)], None
     for night in range(4):
         result = private(sites, 8, result, secret=1)
-        assert not night or result.solution.quality.exposure < 0.1
+        assert not night or result.solution.quality.exposure < 0.05
 
 
 def with_cliques(rng, rows):

@@ -46,7 +46,7 @@ def test_a_night_finds_a_trend_near_its_last_component(places):
     night = private(sites, 16, calm()[1])
     assert np.square(night.components @ trend).sum() > 0.8 and excess(sites, night) <= 0
     assert night.solution.quality.exposure <= NIGHTLY_ALLOWANCE.most
-    assert private(sites, 16, night).solution.quality.exposure < 0.1
+    assert private(sites, 16, night).solution.quality.exposure < 0.05
 
 
 def test_a_night_that_cannot_afford_to_hunt_prices_the_trend_until_one_can():
@@ -111,7 +111,7 @@ def test_a_first_job_keeps_its_bound_where_all_spares_tie_with_its_last_componen
 
 def test_a_lone_row_just_under_the_only_component_is_priced():
     _, (sites, *_), k, *_ = sweep.case("private", 70231)
-    for secret in 70231, 0:
+    for secret in 70231, *range(10):
         assert excess(sites, private(sites, k, secret=secret)) <= 0
 
 
