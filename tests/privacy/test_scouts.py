@@ -23,11 +23,13 @@ def calm():
     return sites, private(sites, K, row_bound=ROW_BOUND)
 
 
-def with_fans(seed):
-    """90 rows on new items. Their signs cancel, so the means do not show them."""
+def with_fans(seed, signs=(1,)):
+    """90 rows on new items. With both signs, a night's counts hardly show those."""
     rng, trend = np.random.default_rng(seed), np.zeros(ITEMS)
-    trend[300 + rng.choice(ITEMS - 300, NEW, replace=False)] = rng.choice([-1, 1], NEW)
-    fans = (np.outer([1, -1] * 15, trend) * (rng.random((30, ITEMS)) < 0.9) for _ in range(3))
+    trend[300 + rng.choice(ITEMS - 300, NEW, replace=False)] = rng.choice(signs, NEW)
+    fans = (
+        np.outer(np.resize(signs, 30), trend) * (rng.random((30, ITEMS)) < 0.9) for _ in range(3)
+    )
     sites = [sp.vstack([x, own], "csr") for x, own in zip(calm()[0], fans, strict=True)]
     return sites, trend / np.sqrt(NEW)
 
@@ -59,3 +61,9 @@ def test_a_night_finds_a_trend_after_a_parent_with_two_bands():
     parent = parent._replace(solution=structs.replace(parent.solution, lookout=old))
     night = private(sites, K, parent, row_bound=ROW_BOUND)
     assert held(night, trend) > 0.9 and len(night.solution.lookout.squares) > len(old.squares)
+
+
+def test_a_trend_on_items_that_the_counts_miss_stays_in_the_cost_until_it_is_found():
+    (sites, _), night = with_fans(0, (1, -1)), calm()[1]
+    for _ in range(3):
+        assert excess(sites, night := private(sites, K, night, row_bound=ROW_BOUND)) <= 0

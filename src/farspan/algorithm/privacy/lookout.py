@@ -71,6 +71,10 @@ class Trend(NamedTuple):
     least: float
     most: float
 
+    def is_among(self, others: list["Trend"]) -> bool:
+        """Whether they have much of its direction."""
+        return bool(sum((self.along @ other.along) ** 2 for other in others) > _SAME)
+
 
 class Sight(NamedTuple):
     """What lies outside a frame."""
@@ -131,8 +135,6 @@ def _trends(
     ]
     found: list[Trend] = []
     for clarity, rows, mix in sorted(spikes, key=lambda spike: -spike[0]):
-        if sum((mix @ other.along) ** 2 for other in found) > _SAME:
-            continue
         overlap = 1 - 1 / (clarity * clarity)  # of an eigenvector with its spike, squared
         rises = np.array([band.along(mix) for band in changes]) / overlap
         doubts = np.array([band.blur for band in changes]) * (_DISTORTION / overlap)
@@ -144,7 +146,9 @@ def _trends(
         doubt = math.hypot(*doubts[counted], _DISTORTION * rise)
         both = math.hypot(doubt, _DISTORTION * earlier.blur / overlap)
         most = rise + min(max(earlier.along(mix) / overlap + both, doubt), ceiling + doubt)
-        found.append(Trend(mix, rows, rise, rise - 2 * doubt, most))
+        trend = Trend(mix, rows, rise, rise - 2 * doubt, most)
+        if not trend.is_among(found):
+            found.append(trend)
     return found[:MOST_TRENDS]
 
 

@@ -5,6 +5,7 @@ of a trend, its *fans*, point the same way on the probes too. So the first pass 
 rows, which gives about the trend itself. Power iteration does the rest.
 """
 
+import itertools
 import math
 from collections.abc import Callable
 from typing import NamedTuple
@@ -38,6 +39,8 @@ _FAN = 2.5  # deviations of a row's cosine with a trend, from which it counts at
 _SURE_FAN = 4  # and from which it counts in full
 _AUDIBLE = 3  # deviations of a pass's noise: the fewest fans that are worth a search
 _CLEAR = 8  # the same: fans whose sum needs no more exposure
+_HEARD = 0.25  # of the square that the look expects of the fans' sum
+_STAYING = 1 / 3  # of a rise: what a search that has failed leaves outside
 _CLIMBING = 1.08  # times its last value: a scout that another pass would improve
 _BLURRED = 0.8  # of the weakest component: a blur that may hide a trend
 
@@ -74,7 +77,9 @@ class Watch:
             if not blurred and not any(_is_audible(each, step) for each in self._notable(found)):
                 break
             planned = strips.outlet.planned
-            found = await self._search(found, blurred, step)
+            sought, found = self.sight.trends, await self._search(found, blurred, step)
+            if all(each.is_among(sought) for each in self.sight.trends):
+                break
             spare -= strips.outlet.planned - planned
             step = min(_STEP_SHARE * spare, step)
         rises = ranked(each.most for each in self.sight.trends if not first)
@@ -91,24 +96,35 @@ class Watch:
         """Afterwards, the sight has only those trends that the search may have missed."""
         strips = self._strips
         strips.source.begin("search")
-        notable = self._notable(found)
+        sought, notable = self.sight.trends, self._notable(found)
         wanted = max(((_CLEAR / each.rows) ** 2 for each in notable), default=0)
         exposure = float(np.clip(wanted, _FANS_STEPS * step, _MOST_FANS_STEPS * step))
         fans = await _fans(strips, self._probes, self.sight, blurred, exposure)
         # A weak trend may be the rest of a direction that is known, so its plain sum counts too.
         plain = _Scouts(fans, np.full(fans.width, found.frame.values[-1]))
-        scouts = [plain] if self.kept and self.sight.trends else []
-        if blurred or any(each.most > found.frame.values[-1] for each in self.sight.trends):
+        scouts, strong = [plain] if self.kept and sought else [], []
+        if blurred or any(each.most > found.frame.values[-1] for each in sought):
             few = [each.rise / each.rows for each in notable if each.rows < _FEW]
-            scouts = await _refined(strips, fans, found.frame, max(few, default=0), step) + scouts
-        if scouts:
-            found = await _merged(strips, found, scouts, step)
+            strong = await _refined(strips, fans, found.frame, max(few, default=0), step)
+        if not strong:  # so a trend whose fans were heard is under the spares
+            squares = await strips.sum(lambda _, w: np.square(w, dtype="f8").sum(axis=0), fans)
+            each_heard = zip(sought, squares * strips.shape.long**2, strict=False)
+            sought = [own for own, heard in each_heard if heard < _HEARD * own.rows * own.rise]
+        before, seen = found, self.sight
+        if strong or scouts:
+            found = await _merged(strips, found, strong + scouts, step)
             await self._look(found, step if self.kept else _FIRST_STEPS * step)
-        # What the scouts could hear is now among the directions or under them. Other rises may be
-        # the spares that they have displaced.
+        trends = self.sight.trends if self.kept else []
+        # A trend's items may have no lines yet. Cut in two, it would look weak on both sides.
+        for old, new in itertools.product(sought, trends):
+            stays = new.is_among([old]) and new.rise > _STAYING * old.rise
+            if stays and old.rise > before.frame.values[-1]:
+                self.sight = seen._replace(blurred=0)
+                return before
+        # Any other rise that scouts can hear may be a spare that they have displaced.
         left = [
             each
-            for each in self.sight.trends * bool(self.kept)
+            for each in trends
             if (each.least if _is_audible(each, step) else each.most) > self._weakest(found)
         ]
         self.sight = self.sight._replace(trends=left, blurred=0)
