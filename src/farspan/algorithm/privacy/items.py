@@ -28,6 +28,7 @@ _MEMORY = 16  # nights, over which a figure's noise averages out
 _MOST_RECOUNT, _RECOUNT_SHARE = 0.18, 0.25  # its exposure, and its share of what a night may spare
 _SURE = 5.5  # deviations, of one item among all
 _CLEAR = 4  # the same, of a fall and of what is left after it
+_ARRIVED = 3  # the same, of a mass that may be new. Twice as many need no second count.
 _FADED = 1 / 3  # of the mass from which its line was learned. Under it, an item is not published.
 _WATCHED = 2  # deviations of a mass, under which noise alone would often do that
 _RISEN = 0.8  # of an item's mass. Noise seldom takes that so far above the truth.
@@ -175,12 +176,20 @@ def _odds(survey: Survey, seen: _Seen, old: Known) -> Array:
     return odds
 
 
+def _have_arrived(seen: _Seen, old: Known) -> bool:
+    """Whether many items without a mass seem to have rows now. Noise alone lowers as many."""
+    moves = ((seen.mass - old.mass) / seen.noise)[old.mass < seen.noise]
+    rises, falls = np.count_nonzero(moves > _ARRIVED), np.count_nonzero(moves < -_ARRIVED)
+    faint = rises - np.count_nonzero(moves > 2 * _ARRIVED)
+    return bool(faint - falls > _CLEAR * math.sqrt(faint + falls))
+
+
 async def counted(
     outlet: Outlet, job: Job, survey: Survey, sums: Sums, old: Known, offsets: Array
 ) -> Items:
     """From `sums` of the rows less the `offsets`, which the `survey` is of too.
 
-    If many items seem to have left, a night counts again with spare exposure.
+    If many items seem to have left or arrived, a night counts again with spare exposure.
     """
     warm, more, compute = job.layout.inherited > 0, 0.0, outlet.site.compute
     own = sums(f"moments {outlet.planned}", (survey.row_bound, survey.value_bound))
@@ -190,7 +199,8 @@ async def counted(
         old = old._replace(mass=np.where(old.stated | (old.mean >= 0), old.mass, -abs(old.mass)))
     odds = await compute(_odds, survey, seen, old)
     most = min(_RECOUNT_SHARE * (outlet.most - outlet.usual), _MOST_RECOUNT)
-    if most > 2 * exposure and absence.are_undecided(odds[old.watched], old.odds[old.watched]):
+    undecided = absence.are_undecided(odds[old.watched], old.odds[old.watched])
+    if most > 2 * exposure and (undecided or (warm and _have_arrived(seen, old))):
         seen = seen.joined(await count(more := most))
         odds = await compute(_odds, survey, seen, old)
     return await compute(_items, outlet, job, survey, seen, old, odds, offsets, more)
