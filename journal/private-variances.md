@@ -11,7 +11,7 @@ In 0.5.0 the variances were the eigenvalues of a released Gram matrix. Its cap w
 
 ## What was chosen
 
-One more release has each row's squared white scores, which are only the Gram matrix's diagonal. Its cap is 1.5 times the largest size that a histogram shows, so nothing needs correcting. It has three more parts:
+One more release has each row's squared white scores, which are only the Gram matrix's diagonal. Its cap is 1.15 times the largest size that a histogram shows, so nothing needs correcting. It has three more parts:
 
 | part | share of the release | why |
 | --- | --- | --- |
@@ -50,6 +50,7 @@ So the stated error is true, but still wide. In 0.5.0 those ratios were 15, 21 a
 - **The rounding of the other small sums,** to a 4,096th of the bound. A usual squared score is about one such step, and most are far less. This was ruled out on paper, and the release has 22 bits.
 - **A night's own figures alone.** Their deviation is 1 to 3% on 20,000 rows. So a night takes an eighth of its difference from the parent, unless a value or all together have moved by 3 deviations.
   At 2.5 deviations, one of five test nights threw a good parent away, and was 3.7% off. The average lags where a move is hidden in the noise: a night with an exposure of 0.001, whose components improved by half, stayed 32% too low. The stated error includes that distance.
+- **A cap of 1.5 times that size,** which the tables above were measured with. On the 20,000 Zipf rows, the worst variance's median error in 24 draws was 0.75%, and three were over 1%. At 1.15 it is 0.57%, and the worst is 1.0%.
 - **Raising the caps 8 or 32 times** for a crowd. They still took up to half of each of ten rows, which is too little to show again. They now rise 256 times, up to the row bound.
 - **Taking the mean's error off only once.** Beside incomes, a night's means were ten times a weak score's deviation off, and its variances were then 80 to 400% off. Each try now centres the scores by the last one's.
 
