@@ -94,8 +94,8 @@ The author of these changes made this list, and nobody else has checked it yet.
 | --- | --- | --- |
 | `privacy/test_price.py`, crowded rows | Each variance must be within 1% again, and the total within 0.2%. | Yes |
 | `campaign/test_private_campaign.py` | No finding is passed over. A planted variance that is 3% off must be caught. | Yes |
-| `campaign/validators.py`, variances | Each must be within its stated error. It must also be within 1%, or 8 times the largest row's share over the root of the exposure. Their sum's limit follows from that, and is at most 3% from an exposure of 0.1 on. | For a first job at k = 8. **Not for the others,** where 1% is [out of reach](private-variances.md#limits). A first draft of the limit went by k alone, and a first job at k = 56 broke it, with 2.8% for 2.6%. One row made 1.8% of a variance there. |
+| `campaign/validators.py`, variances | Each must be within its stated error. It must also be within 1%, or 8 times the largest row's share over the root of the exposure. Their sum's limit follows from that, and is at most 10%, or 3% from an exposure of 0.1 on. | For a first job at k = 8. **Not for the others,** where 1% is [out of reach](private-variances.md#limits). A first draft of the limit went by k alone, and a first job at k = 56 broke it, with 2.8% for 2.6%. One row made 1.8% of a variance there. |
 | `campaign/night_validators.py`, the limit on exposure | A site that lost its books may owe what the jobs before that loss spent. It could owe the allowances of all jobs, later ones too. | **Not quite.** Such a site pays again for jobs before its last renewal, as [the docs say](../docs/exposure.md#after-a-restore), and that can pass its limit. |
 | The campaign's model that is made anew | The budgets are read before the deletion, and again before the renewal. | Yes for refunds. The renewal stays, so a wrongful refusal of that first job would not show. |
-| `privacy/test_departures.py`, erased users | Their trace must be gone after 45 nights, for one. | **No.** Each item's fall is [0.7 deviations](items-that-leave.md#what-failed) of a night's noise. |
+| `privacy/test_departures.py`, erased users | Their trace must fade as the docs say, and be gone after 45 nights, for one. | **No.** Each item's fall is [0.7 deviations](items-that-leave.md#what-failed) of a night's noise. |
 | `privacy/test_departures.py`, no spare exposure | Items of 150 rows must go in one night, and those of 50 in ten. It replaces an expected failure, which asked for 50 rows in one night. | A smaller promise, which is kept |

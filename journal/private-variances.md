@@ -52,6 +52,7 @@ So the stated error is true, but still wide. In 0.5.0 those ratios were 15, 21 a
   At 2.5 deviations, one of five test nights threw a good parent away, and was 3.7% off. The average lags where a move is hidden in the noise: a night with an exposure of 0.001, whose components improved by half, stayed 32% too low. The stated error includes that distance.
 - **A cap of 1.5 times that size,** which the tables above were measured with. On the 20,000 Zipf rows, the worst variance's median error in 24 draws was 0.75%, and three were over 1%. At 1.15 it is 0.57%, and the worst is 1.0%.
 - **Raising the caps 8 or 32 times** for a crowd. They still took up to half of each of ten rows, which is too little to show again. They now rise 256 times, up to the row bound.
+  Such a try is far noisier, so it overrules an earlier one only by 4.5 deviations.
 - **Taking the mean's error off only once.** Beside incomes, a night's means were ten times a weak score's deviation off, and its variances were then 80 to 400% off. Each try now centres the scores by the last one's.
 
 ## Limits

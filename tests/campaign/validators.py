@@ -47,8 +47,9 @@ VARIANCE_TOLERANCE = 1e-3  # float32 products against exact ones, along the same
 # Under noise these two miss a few rows. The twin, which has the same noise, does not.
 NOISY_VARIANCE_TOLERANCE = 0.01
 VARIANCE_NOISE = 8  # at most, over the largest row's share of one, at an exposure of 1
-SUM_TOLERANCE = 0.03  # of the variances, if a job has at least this exposure:
-ENOUGH_FOR_THE_SUM = 0.1
+SUM_TOLERANCE = 0.03  # of the variances
+LITTLE_EXPOSURE = 0.1
+ROUGH_SUM_TOLERANCE = 0.1  # in a job with less than that
 AFTER_A_LEAP_S = 0.5  # until its clocks are set back
 SUM_NOISE = 300  # at most, on a column's sum over all sites, under a first job's allowance
 SITE_SUM_NOISE = 24  # the deviation of one site's part of that: 3 rows, in units of 8
@@ -320,8 +321,8 @@ def _has_variances(facts: Facts, manifest: Manifest, components: np.ndarray) -> 
     noise = VARIANCE_NOISE * np.linalg.norm(shares, axis=1).max() / solution.quality.exposure**0.5
     each = min(max(noise, NOISY_VARIANCE_TOLERANCE), solution.quality.variance_error or np.inf)
     together = max(noise * np.linalg.norm(true) / (true.sum() or 1), NOISY_VARIANCE_TOLERANCE)
-    if solution.quality.exposure >= ENOUGH_FOR_THE_SUM:
-        together = min(together, SUM_TOLERANCE)
+    rough = solution.quality.exposure < LITTLE_EXPOSURE
+    together = min(together, ROUGH_SUM_TOLERANCE if rough else SUM_TOLERANCE)
     return np.allclose(stated, true, each) and np.isclose(stated.sum(), true.sum(), together)
 
 

@@ -87,9 +87,13 @@ def test_the_trace_of_erased_users_on_items_that_a_few_others_have_fades_in_45_n
     sites = [sp.hstack([x, sp.random(3000, ITEMS - 300, 0.001, rng=rng)], "csr") for x in sites]
     club = sp.csr_array(np.outer(np.full(40, 2.0), np.isin(np.arange(ITEMS), items)))
     parent = private([sp.vstack([sites[0], club], "csr"), *sites[1:]], 8)
-    night = parent
+    night, true = parent, sp.vstack(sites).mean(axis=0)[items].mean()
+    traces = [parent.mean[items].mean() - true]
     for _ in range(45):
         night = private(sites, 8, night)
+        traces.append(night.mean[items].mean() - true)
+    noise = night.solution.quality.mean_noise / np.sqrt(33 * len(items))  # of gains of 1 / 17
+    assert traces[12] < traces[0] / 2 + 3 * noise and traces[38] < traces[0] / 10 + 3 * noise
     assert night.mean[items].mean() < 0.3 * parent.mean[items].mean()
     assert np.median(night.reliability[items]) == 0
 

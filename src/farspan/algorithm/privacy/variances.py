@@ -33,7 +33,6 @@ _UNEVEN = 8  # the range of the white scores' variances, from which they are sca
 _MOST_TRIES = 5
 _ONE_TRY = 0.8  # the most that a try takes of the exposure that is left
 _SURE = 3  # deviations, from which a difference is acted on
-_LIKELY = 2.5  # the same, between two tries
 _COVERED = 4.5  # deviations, which a stated error covers
 _LEAST_GAIN = 1 / 8  # of a night's difference from its parent, if noise may be all of that
 
@@ -194,7 +193,7 @@ def _best(tries: list[_Sums]) -> tuple[Array, Array]:
     """Each value and its deviation by the least noisy try that no later one has refuted."""
     values, deviations = tries[0][:2]
     for new, noise, *_ in tries[1:]:
-        better = (noise < deviations) | (abs(new - values) > _LIKELY * noise)
+        better = (noise < deviations) | (abs(new - values) > _COVERED * noise)
         values, deviations = np.where(better, new, values), np.where(better, noise, deviations)
     return values, deviations
 
