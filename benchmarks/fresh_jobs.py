@@ -37,6 +37,7 @@ WEIGHTINGS = {
     "log1p": Weighting(values="log1p"),
     "tf-idf": Weighting(idf=True, row_norm="unit"),
 }
+DEAR = 0.03  # a job that truly costs more should be refused by its forecast
 ODDITIES = "crawlers", "repeaters", "copied rows", "tiny site", "open site", "heavy users"
 
 
@@ -107,6 +108,24 @@ def run(seed, epsilon):
         return name, Verdict(1, words=traceback.format_exc(-2), faults=["error"])
 
 
+def forecasts(found):
+    """How the forecasts compare with what the jobs went on to miss and to report."""
+    found = [each for each in found if each.forecast]
+    early = [each for each in found if " to " in each.refusal.partition("variance")[0]]
+    dear = [each for each in found if each.missed > DEAR]
+    over = sum(each.reported > each.forecast.most_cost for each in found)
+    under = sum(each.reported < each.forecast.least_cost for each in found)
+    return (
+        f"The forecast refused {len(early)} jobs, for at most "
+        f"{max((each.refused_for for each in early), default=0):.2f}: "
+        f"{sum(each.missed > DEAR for each in early)} of the {len(dear)} that miss over "
+        f"{DEAR:.0%}, and {sum(each.reported <= 2 * CHEAP for each in early)} that would have "
+        f"committed. Its figure worked for "
+        f"{sum(each.reported <= each.forecast.most_cost for each in early)}. "
+        f"{over} of all costs were over its range, and {under} under it."
+    )
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--first", type=int, default=0)
@@ -130,6 +149,10 @@ def main():
         f"{cheap} cheap ones were refused. {sum(each < 0.5 for each in refused)} of all "
         f"{len(refused)} refusals spent under 0.5. Faults: {dict(faults)}"
     )
+    if ratios := [each.reported / each.missed for each in found if each.missed > 0.002]:
+        points = np.quantile(ratios, [0, 0.05, 0.5, 0.95, 1]).round(2).tolist()
+        print(f"Reported over missed, from 0.2% on (least, 5%, median, 95%, most): {points}")
+    print(forecasts(found))
     return bool(outside or faults["error"] or faults["refused"] >= max(0.02 * cheap, 1))
 
 

@@ -10,7 +10,7 @@ from scipy.linalg import eigh
 
 from farspan.errors import Refused
 from farspan.report.exact import Pooled, bounded, exact_pca
-from farspan.specs import MAX_PRIVACY_COST, SolverSettings
+from farspan.specs import MAX_PRIVACY_COST, Forecast, SolverSettings
 from farspan.weighting import weigh
 
 CHEAP = MAX_PRIVACY_COST / 2  # a job that truly costs less should not be refused
@@ -23,6 +23,7 @@ class Verdict:
     reported: float = 0.0
     refusal: str = ""  # under the default `max_privacy_cost`
     refused_for: float = 0.0  # the exposure that it had spent by then
+    forecast: Forecast | None = None  # of a first job
     cpu_s: float = 0.0
     words: str = ""
     faults: list[str] = field(default_factory=list)
@@ -80,7 +81,7 @@ def judge(chain, sites, k, raw=False, **how):
         verdict.refusal, start = str(error), time.process_time()
         verdict.refused_for = trial.ledger.spent() - chain.ledger.spent()
         result = chain.night(sites, k, SolverSettings(max_privacy_cost=1), **how)
-    verdict.cpu_s = time.process_time() - start
+    verdict.cpu_s, verdict.forecast = time.process_time() - start, result.forecast
     if "weighting" in how:
         sites = weighted(sites, how["weighting"], result.idf)
     _check(verdict, sites, result, raw)

@@ -5,7 +5,9 @@ import json
 import pytest
 
 from farspan.config import EXPOSURE_LIMIT
+from farspan.errors import Refused
 from farspan.sim.federation import Federation
+from farspan.specs import MAX_PRIVACY_COST, SolverSettings
 from tests.engine.harness import Run
 from tests.exposure.test_federation import farspan, separate
 from tests.privacy.test_price import generated
@@ -31,3 +33,12 @@ def test_a_plan_brackets_the_cost_and_its_passes_are_then_free(federation):
     assert quality.privacy_cost < forecast["most_cost"]
     after = plan(federation, run, "--no-forecast")
     assert after["exposure"]["c"]["spent"] == pytest.approx(quality.exposure)
+
+
+def test_a_dear_job_is_refused_after_its_opening_passes(federation):
+    run = Run(federation, generated(9000, 600, 4, "equal", sites=3, tastes=100), 8)
+    separate(federation, run)
+    with pytest.raises(Refused, match="% to "):
+        run.fit(SolverSettings(max_privacy_cost=MAX_PRIVACY_COST))
+    spent = plan(federation, run, "--no-forecast")["exposure"]["c"]["spent"]
+    assert EXPOSURE_LIMIT / 25 < spent < EXPOSURE_LIMIT / 20

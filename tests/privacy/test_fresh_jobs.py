@@ -4,6 +4,8 @@ from pathlib import Path
 
 import pytest
 
+from farspan.config import EXPOSURE_LIMIT
+
 UNDERSTATED = {
     "the check's noise topped the residuals": 380,
     "the same, beside crawlers": 301,
@@ -34,3 +36,11 @@ def test_items_whose_variance_lies_in_thirty_large_values_become_components(run,
     """The passes' caps hide them. Without them, these jobs miss 34% and 17%."""
     verdict = run(seed)
     assert verdict.missed < 0.06 and "understated" not in verdict.faults, verdict
+
+
+@pytest.mark.parametrize("seed", [222, 455, 555])
+def test_a_dear_job_is_refused_for_little_with_a_figure_that_works(run, seed):
+    verdict = run(seed)
+    assert 0 < verdict.refused_for < EXPOSURE_LIMIT / 20 and verdict.missed > 0.03, verdict
+    figure = verdict.refusal.split("--max-privacy-cost ")[1].split()[0].strip(",")
+    assert verdict.reported <= float(figure)

@@ -39,7 +39,7 @@ _DOUBT = 3e-4, 8e-4  # about the cost, for which a check spends more
 
 _OPENING = 2, 1  # passes before round 0
 _FIRST_PASS = 0.03, 0.15  # of a first job's passes' exposure, and the same if noise is loud
-_LOUD_FORECAST, _LOUD, _LOUD_SPARES = 0.0033, 0.07, 2  # the first two are costs of the noise
+_LOUD_FORECAST, _LOUD, _LOUD_SPARES = 0.0033, 0.07, 8  # the first two are costs of the noise
 # From this last value over the kth, Rayleigh-Ritz also takes in the two earlier passes' directions.
 _FLAT, _GRAM = 0.75, 0.15  # the last is its share of a pass's exposure
 _HORIZON = 10  # nights, over which a night's caps expect its noise to be averaged
@@ -61,7 +61,7 @@ class Course:
         self.before = parent.quality.privacy_cost if parent else 0.0
         self.history: list[float] = []
         self.missed: float | None = None
-        self._forecasts_again = False
+        self._early_pass = 0.0  # the most for each pass before a second forecast, if one comes
         worth = max(self.job.settings.loss / 2, _WORTH * self.before)
         self.watch = Watch(strips, self.probes, parent.lookout if parent else None, worth)
         if parent and parent.loud and self.before > _LOUD:
@@ -110,10 +110,11 @@ class Course:
         least, most = await forecast.first(strips, self.probes, _FORECAST * self.outlet.usual)
         if least > _LOUD_FORECAST:  # each spare would add to the noise of all
             strips.loud, strips.m = True, min(strips.m, strips.k + _LOUD_SPARES)
-        self._forecasts_again = self.job.settings.rounds is None
+        if self.job.settings.rounds is None:
+            self._early_pass = forecast.affordable(self.outlet)
         # A plan sends no bulky passes, and under a limit on epsilon it spends as little as it can.
         sparing = not self.job.layout.small or self.outlet.most_breadth < math.inf
-        forecast.announce(strips, least, most, sparing or not self._forecasts_again)
+        forecast.announce(strips, least, most, sparing or not 0 < self._early_pass < math.inf)
 
     def _usual(self, shares: tuple[float, float]) -> float:
         return self.outlet.share(shares[self.warm], ENOUGH if self.warm else math.inf)
@@ -132,11 +133,11 @@ class Course:
             strips.source.begin(*(("round", round) if round > 0 else (name, None)))
             slack = 0 if self.job.layout.small else pace.moved / 4
             exposure, to_go = pace.exposure, forecast.PASSES - len(self.history)
-            if self._forecasts_again and to_go > 0:
-                exposure = min(exposure, forecast.affordable(self.outlet, to_go))
+            if self._early_pass and to_go > 0:
+                exposure = min(exposure, self._early_pass)
             dose = Dose(exposure, pace.horizon, k, slack=slack)
             step = await estimate.stepped(strips, old, dose, turning, pace.is_opening)
-            if self._forecasts_again and to_go == 1:
+            if self._early_pass and to_go == 1:
                 forecast.announce(strips, *forecast.second(strips, step, self.history[-1]), True)
             flat = max(flatness(step.values, k) / 2, 1)
             last = pace.note(step.moved * flat, step.cost * flat, self.spare)

@@ -19,10 +19,11 @@ from farspan.errors import Refused
 from farspan.specs import Forecast
 
 PASSES = 3  # before the second forecast
-_SPENT = 0.16  # of the usual exposure, by then. That is under a twentieth of the default budget.
+_SPENT = 0.158  # of the usual exposure, by then. That is under a twentieth of the default budget.
 _LEAST_PASS = 0.005  # of the same
+_GROWTH = 2  # of the components' sum of squares in one pass, from which it may go on growing
 _FIRST_RANGE = 0.25, 40  # times what the noise alone costs at best, and at worst
-_SECOND_RANGE = 0.2, 3  # factors on the two ends
+_SECOND_RANGE = 0.18, 3  # factors on the two ends
 
 
 async def first(strips: Strips, probes: Probes, exposure: float) -> tuple[float, float]:
@@ -46,9 +47,10 @@ async def first(strips: Strips, probes: Probes, exposure: float) -> tuple[float,
     return min(_FIRST_RANGE[0] * least, 1), min(most, 1)
 
 
-def affordable(outlet: Outlet, passes: int) -> float:
-    """The exposure of each of so many passes that are left before the second forecast."""
-    return max((_SPENT * outlet.usual - outlet.planned) / passes, _LEAST_PASS * outlet.usual)
+def affordable(outlet: Outlet) -> float:
+    """The most for each pass before the second forecast. Infinite if too little is left anyway."""
+    each = (_SPENT * outlet.usual - outlet.planned) / PASSES
+    return each if each > _LEAST_PASS * outlet.usual else math.inf
 
 
 def second(strips: Strips, step: Step, before: float) -> tuple[float, float]:
@@ -61,7 +63,7 @@ def second(strips: Strips, step: Step, before: float) -> tuple[float, float]:
     values, flat = step.values[: strips.k], flatness(step.values, strips.k)
     row = np.square(strips.shape.longest) / values.mean()
     least = _SECOND_RANGE[0] * flat * math.sqrt(step.cost * row * values.min() / values.mean())
-    least *= float(np.square(min(before / values.sum(), 1)))
+    least *= float(np.square(min(_GROWTH * before / values.sum(), 1)))
     most = _SECOND_RANGE[1] * flat * (step.cost + row) + strips.job.settings.loss
     return least / (1 + least), float(min(most, 1))
 

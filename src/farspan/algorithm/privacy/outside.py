@@ -75,16 +75,21 @@ class Outside(NamedTuple):
         """From 0 to 1: how near the level is to the frame's weakest value."""
         return self.level / weakest if weakest > self.level else 1.0
 
-    def rivals(self, count: int, weakest: float) -> Array:
-        """About the most that so many directions have, if one surely tops the `weakest`.
+    def rivals(self, values: Array) -> Array:
+        """About the most that some directions have, if one surely tops one of the `values`.
 
         The largest eigenvalue is at least the sum of the cubes over that of the squares. Any j of
         them have at most j ** (2 / 3) times the cube root of the former, by Hoelder's inequality.
         """
-        if self.largest <= max(weakest, self.level):
+        if self.largest <= max(values.min(), self.level):
             return np.zeros(0)
-        sums = exp(log(np.square(np.arange(1.0, count + 1)) * self.cubes) / 3)
+        sums = exp(log(np.square(np.arange(1.0, len(values) + 1)) * self.cubes) / 3)
         return np.diff(sums, prepend=0)
+
+    def instead_of_zeros(self, values: Array) -> Array:
+        """The same, for components that are zero and so have no residual, by Cauchy-Schwarz."""
+        count = int(np.count_nonzero(values == 0))
+        return np.full(count, math.sqrt(self.level * self.total / max(count, 1)))
 
 
 def gain(values: Array, others: Array) -> float:

@@ -138,7 +138,7 @@ async def _products(
     cuts = mapped(1, cut, white, others, sized)
     sums = bounded.vectors(strips.site, f"tail of {name}", strips.shards, cuts)
     ((rows,),), deviation, _ = await outlet.small("variance", sums, counting)
-    return seen._replace(beyond=float(rows * most * (rows > _DOUBT * deviation)))
+    return seen._replace(beyond=float(rows * most * (rows > deviation)))
 
 
 def _slopes(gaps: Array, squares: Array) -> Array:
@@ -173,7 +173,9 @@ def _loss(found: Found, seen: _Products) -> _Loss:
     doubt = math.hypot(doubt, blur * _length(slopes * most))
     curable = _DOUBT * (doubt - blur * _length(slopes * squares.clip(0)))
     capped = np.square(1 - seen.kept) * values.sum()
-    capped += _slopes(values.mean(), np.square(seen.beyond)) * np.square(seen.beyond)
+    # The passes have capped those rows too, so they may well point along a residual.
+    longer = seen.beyond * (seen.beyond + 2 * math.sqrt(max(np.median(squares), 0)))
+    capped += _slopes(values.mean(), np.array(longer)) * longer
     return _Loss(squares, slopes, inside, doubt, float(capped), curable + _BIAS * float(capped))
 
 
@@ -206,7 +208,7 @@ def _cost(strips: Strips, found: Found, loss: _Loss, deviations: float) -> float
     squares = squares * linear / (loss.slopes @ squares or 1)
     lifted = outside.lifted(values, np.sqrt(squares), np.r_[values, spares[spares > 0]].min())
     unseen = np.square([strips.shape.longest]) * (1 if len(strips.items.full) else _UNSEEN)
-    rivals = outside.rivals(strips.k, values[-1]), *found.rivals, unseen
+    rivals = outside.rivals(values), outside.instead_of_zeros(values), *found.rivals, unseen
     missed = (lifted - values).sum() + max(gain(lifted, each) for each in rivals)
     missed = max(min(missed, outside.total), linear) + loss.inside
     captured = max(values.sum() - _length(found.deviations[: strips.k]), 0)
