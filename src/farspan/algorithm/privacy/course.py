@@ -47,6 +47,8 @@ _HORIZON = 10  # nights, over which a night's caps expect its noise to be averag
 _CHANGED = 0.1  # of the spare exposure, for the pass of a night whose catalogue has changed
 _LOOK_FIRST = 0.7  # of the pass's exposure: the most that the look adds to its own for that
 _WORTH = 0.25  # of its parent's cost: what a trend must add to a night's to be searched for
+_QUIET = 0.03  # the most that a night without news spends of its spare exposure before its check
+_STEADY = 0.15  # the most by which such a night's components differ from its parent's in variance
 _DEARER = 1.5  # times its parent's cost, from which a night makes further passes
 
 
@@ -59,6 +61,8 @@ class Course:
         self.strips, self.outlet, self.job = strips, strips.outlet, strips.job
         self.warm, self.probes = parent is not None, Probes(strips)
         self.before = parent.quality.privacy_cost if parent else 0.0
+        captured = sum(parent.explained_variance) if parent else 0.0
+        self._captured = captured * strips.n * strips.scale * strips.scale or math.inf
         self.history: list[float] = []
         self.missed: float | None = None
         self._early_pass = 0.0  # the most for each pass before a second forecast, if one comes
@@ -169,6 +173,7 @@ class Course:
         """With the best directions first. `boost` is a factor on the usual exposure."""
         strips, outlet, items = self.strips, self.outlet, np.zeros(0)
         strips.source.begin("price")
+        is_quiet = outlet.planned < outlet.usual + _QUIET
         found = await gram.ritz(strips, old.frame, strips.m, boost * self._usual(_RITZ))
         if not self.warm and strips.m < self.job.columns:
             old, found, items = await self._with_wide_items(old, found)
@@ -185,7 +190,9 @@ class Course:
         known = price.Found(new.frame, self.variances.deviations, centre, outside, rivals)
         exposure = boost * self._usual(_PRICE)
         spare = _CHECK_SPARE[self.warm] * (0.999 * outlet.most - outlet.planned - exposure)
-        probing = price.Probing(exposure, min(spare, _MOST_CHECK), _DOUBT[self.warm], self.before)
+        is_quiet &= abs(float(new.frame.values[: strips.k].sum()) / self._captured - 1) < _STEADY
+        before = self.before * is_quiet  # a parent's cost says little of a night that has news
+        probing = price.Probing(exposure, min(spare, _MOST_CHECK), _DOUBT[self.warm], before)
         return new, await price.price(strips, self.probes, known, probing)
 
     async def _with_wide_items(self, old: Estimate, found: Ritz) -> tuple[Estimate, Ritz, Array]:

@@ -21,7 +21,7 @@ from farspan.specs import Forecast
 PASSES = 3  # before the second forecast
 _SPENT = 0.158  # of the usual exposure, by then. That is under a twentieth of the default budget.
 _LEAST_PASS = 0.005  # of the same
-_GROWTH = 2  # of the components' sum of squares in one pass, from which it may go on growing
+_GROWTH = 1.25  # of the components' sum of squares in one pass, from which it may go on growing
 _FIRST_RANGE = 0.25, 40  # times what the noise alone costs at best, and at worst
 _SECOND_RANGE = 0.18, 3  # factors on the two ends
 

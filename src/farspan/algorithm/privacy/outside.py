@@ -14,7 +14,7 @@ from farspan.algorithm.privacy.lookout import PROBES, Sight
 from farspan.algorithm.privacy.strips import Strips
 from farspan.arrays import Array, exp, log, reciprocal
 
-_EDGE = 2.7  # residuals, by which a flat spectrum tops a direction in it. A random one's is 2.
+_EDGE = 2.5  # residuals, by which a flat spectrum tops a direction in it. A random one's is 2.
 _SURE = 3  # deviations
 _HALVINGS = 40
 

@@ -37,7 +37,7 @@ class Probing(NamedTuple):
     usual: float  # the exposure of its first release
     spare: float  # the most for a second one
     doubt: float  # a cost that noise may always add
-    before: float  # a night's parent's cost, or 0
+    before: float  # a quiet night's parent's cost, or else 0
 
 
 class Found(NamedTuple):
