@@ -70,13 +70,12 @@ Where noise drowns most items, at k = 64, as variance lost and recall@20 over ex
 
 ## The cost's fit
 
-A residual's worth depends on the variance along it, which no cheap release shows. The check takes 0.45 to 0.95 of the weakest spare, by how much of that chance explains.
-That and the margins were fitted on jobs 0 to 183 of `benchmarks/fresh_jobs.py`, so only later seeds test them.
+The first check took 0.45 to 0.95 of the weakest spare as the variance along a residual, with margins that were fitted on 184 jobs. [Its successor](private-cost.md) measures more and fits less.
 
 ## Limits
 
-- **A few rows cannot be seen,** which is the point of the noise. A crowd of under about seven rows at the bound shows in no release, and a night needs more. The cost assumes one such crowd, so small data with a heavy tail is dear.
+- **A few rows cannot be seen,** which is the point of the noise. A crowd of under about seven rows at the bound shows in no release, and a night needs more. The cost assumes [a crowd of four](private-cost.md#limits), so small data with a heavy tail is dear.
   Four crowds of twelve rows, each just over the weakest component, gave eigenvalues of 1.2 to 2.0 in the long rows' matrix, whose noise reached 1.3.
 - **An item that leaves** shows only as its count falls by several deviations of a night's noise, which is about 16 rows. A sum of each site's missing items would show it sooner, but one row can move that by its number of entries.
-- **Items whose variance lies in a few large values** are capped in every pass. Such jobs miss 2 to 12% where the spectrum is close. A release of each item's squares could name them for the check, and is untried.
+- **Items whose variance lies in a few large values** are capped in every pass. Such jobs miss 2 to 12% where the spectrum is close. A cold job now [finds them afterwards](private-cost.md#wide-items).
 - **The backward product is float64,** and has not been timed at scale. An integer kernel would be exact too.
