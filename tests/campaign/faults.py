@@ -374,7 +374,8 @@ class Saboteur:
                 rejoin.start()
                 time.sleep(LONGEST_HOLD_S * chance.random())
             reload = kind != "wipe of the site" and chance.random() < 0.5
-            with admin.surviving(kind, reload), self._holding_all(site):
+            with admin.surviving(kind, reload) as disaster, self._holding_all(site):
+                disaster.struck_s = time.monotonic()  # another fault may have held a node till now
                 rejoin.cancel()
                 with self._locks["levers", site]:
                     if kind == "restore of the site":
