@@ -1,0 +1,272 @@
+"""Long jobs at once on cramped, slow and failing nodes: python -m tests.campaign.repeats.
+
+Each night changes and erases rows, and runs several jobs of different homes under faults. Each must
+have the bits of a twin, which has no faults, ample memory, and loads all its rows anew.
+With --secrets, sites keep their own secrets, so a job is held against its own repeat instead.
+"""
+
+import argparse
+import random
+import re
+import sys
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+from scipy import sparse
+
+from farspan import Client
+from farspan.client.connection import url
+from farspan.errors import Refused
+from farspan.jobs.api import JobRequest
+from farspan.node.status_api import SiteStatus
+from farspan.rows.batch import Batch
+from farspan.sim.federation import Federation
+from farspan.specs import LONG_ROW, ModelSpec, SolverSettings
+from tests.campaign.patience import HEAL_S, insist
+from tests.campaign.twin import AMPLE_EXPOSURE
+from tests.engine.harness import damage_scratch, same_bits, tastes
+
+SITES = ("a", "b", "c")
+MEMORY_BYTES = {"a": 2**21, "b": 2**24, "c": 2**29}
+FAULTS = ("kill", "kill", "stop", "pause", "stutter", "slow", "isolate", "wipe", "cut", "restart")
+EVENTS = "resumes|is slow|has recovered|lost one before its check|has damaged a scratch file;"
+
+
+class Case(NamedTuple):
+    """A dataset with one model of the same name."""
+
+    home: str
+    rows: int  # at each site
+    columns: int
+    length: int
+    k: int
+    settings: SolverSettings = SolverSettings()
+
+
+CASES = {
+    "short": Case("a", 6000, 20_000, 30, 12),
+    "long": Case("b", 2500, 4096, 3 * LONG_ROW, 16),
+    "rounds": Case("c", 3000, 3000, 20, 30, SolverSettings(loss=1e-6)),
+}
+
+
+class Rows:
+    """What one site must hold of one dataset."""
+
+    def __init__(self, case: Case, seed: list[int]) -> None:
+        self._case, self._random = case, np.random.default_rng(seed)
+        self._matrix = sparse.csr_array((2 * case.rows, case.columns), dtype=np.float32)
+        self._present, self.erased = np.zeros((2, 2 * case.rows), bool)
+
+    def change(self, op: str, count: int) -> Batch:
+        """Some of the keys are new, and some were erased before."""
+        case, size = self._case, len(self.erased)
+        keys = self._random.choice(size, count, replace=False)
+        new = tastes(count, case.columns, case.length, seed=self._random.integers(2**32))
+        if op == "erase":
+            self.erased[keys], new = True, sparse.csr_array(new.shape)
+        self._present[keys] = True
+        kept = ~np.isin(np.arange(size), keys) | (op == "add")
+        spread = sparse.csr_array((np.ones(count), (keys, np.arange(count))), (size, count))
+        self._matrix = sparse.csr_array(self._matrix * kept[:, None] + spread @ new)
+        return Batch.from_matrix(_names(keys), new, op)
+
+    def whole(self) -> Batch:
+        keys = np.flatnonzero(self._present & ~self.erased)
+        return Batch.from_matrix(_names(keys), self._matrix[keys])
+
+
+def _names(keys: np.ndarray) -> list[str]:
+    return [f"person-{key:06}" for key in keys]
+
+
+def declare(federation: Federation) -> dict[str, Client]:
+    clients = {site: Client(federation.connect(site)) for site in SITES}
+    for name, case in CASES.items():
+        home = clients[case.home]
+        home.rows.create_dataset(name, columns=case.columns)
+        home.jobs.create_model(ModelSpec(name=name, dataset=name, k=case.k, max_privacy_cost=1))
+        home.jobs.wait_declared(name)
+    return clients
+
+
+class Storm:
+    """Hits one node of each site at a time."""
+
+    def __init__(self, federation: Federation, seed: int, damage: bool) -> None:
+        self._federation = federation
+        self._chances = {site: random.Random(f"{seed} {site}") for site in SITES}
+        self._kinds = FAULTS + ("damage", "damage and kill") * 2 * damage
+        self.tally = Counter[str]()
+
+    @contextmanager
+    def raging(self, most: int):
+        """With at most that many faults at each site, so that the jobs can end."""
+        over = threading.Event()
+
+        def lane(site: str) -> None:
+            chance = self._chances[site]
+            for _ in range(most):
+                if over.wait(chance.uniform(1, 8)):
+                    return
+                self._strike(site, chance)
+                self._federation.wait_ready(site, HEAL_S)
+
+        with ThreadPoolExecutor(len(SITES)) as pool:
+            lanes = pool.map(lane, SITES)
+            try:
+                yield
+            finally:
+                over.set()
+            list(lanes)
+
+    def _strike(self, site: str, chance: random.Random) -> None:
+        sites, kind, hold_s = self._federation, chance.choice(self._kinds), 6 * chance.random()
+        node = sites.leader(site) if chance.random() < 0.4 else chance.choice(sites.nodes(site))
+        if kind.startswith("damage"):
+            self.tally["damaged files"] += damage_scratch(sites.state(site, node).pid, sites.folder)
+        if kind == "wipe":
+            client = Client(sites.connect(site))
+            insist("two copies of everything", lambda: _is_mended(client))
+        do, undo = {
+            "kill": (sites.kill, sites.start),
+            "damage and kill": (sites.kill, sites.start),
+            "stop": (sites.stop, sites.restart),
+            "pause": (sites.pause, sites.resume),
+            "stutter": (sites.pause, sites.resume),
+            "slow": (lambda *at: sites.slow_cpu(*at, 0.05), sites.slow_cpu),
+            "isolate": (sites.isolate, lambda *at: sites.isolate(*at, isolated=False)),
+            "wipe": (sites.kill, sites.wipe),
+            "cut": (lambda *_: sites.cut(site), lambda *_: sites.heal(site)),
+            "restart": (lambda *_: sites.kill(site), lambda *_: sites.start(site)),
+            "damage": (lambda *_: None, lambda *_: None),
+        }[kind]
+        for each_s in {"stutter": [1.6] * 6, "slow": [10 + hold_s]}.get(kind, [hold_s]):
+            do(site, node)
+            time.sleep(each_s)
+            undo(site, node)
+            time.sleep(0.5)
+        self.tally[kind] += 1
+
+
+def _is_mended(client: Client) -> bool:
+    versions = [version for name in CASES for version in client.versions.history(name)]
+    short = any(client.rows.holdings(name).short_of_copies for name in CASES)
+    return not short and all(version.copies >= 2 for version in versions)
+
+
+def run(clients: dict[str, Client], request: JobRequest, job: str):
+    jobs = clients[CASES[request.model].home].jobs
+    insist(f"the submission of {job}", lambda: jobs.submit(request, job))
+    with suppress(Refused):
+        insist(f"the end of {job}", lambda: jobs.wait(job, 4 * HEAL_S))
+    return insist(f"the status of {job}", lambda: jobs.status(job))
+
+
+def spent(clients: dict[str, Client]) -> np.ndarray:
+    statuses = (each.connection.call("GET", url("status"), SiteStatus) for each in clients.values())
+    return np.array([status.datasets[0].exposure.spent for status in statuses])
+
+
+class Nights:
+    def __init__(self, clients, twins, storm: Storm, options: argparse.Namespace) -> None:
+        self._clients, self._twins, self._storm, self._options = clients, twins, storm, options
+        self._rows = {
+            (name, site): Rows(case, [options.seed, index, ord(site)])
+            for index, (name, case) in enumerate(CASES.items())
+            for site in SITES
+        }
+        self._parents = dict.fromkeys(CASES, "none")
+        self._chance = random.Random(options.seed)
+        self.tally = Counter[str]()
+
+    def run(self, night: int) -> list[str]:
+        """Returns the findings."""
+        with ThreadPoolExecutor(len(CASES)) as pool:
+            with self._storm.raging(most=3):
+                statuses = list(pool.map(self._load_and_fit, CASES, [night] * len(CASES)))
+            self.tally.update(status.state for status in statuses)
+            before = spent(self._clients) if self._options.secrets else None
+            findings = list(filter(None, pool.map(self._judge, statuses)))
+        if before is not None and (spent(self._clients) != before).any():
+            findings.append(f"repeats took the exposure from {before} to {spent(self._clients)}")
+        return findings
+
+    def _load_and_fit(self, name: str, night: int):
+        size = CASES[name].rows
+        for site in SITES:
+            ops = self._chance.sample(["replace", "add", "erase"], self._chance.randint(0, 3))
+            changes = [(op, self._chance.choice([2, size // 30])) for op in ops]
+            for op, count in changes if night else [("replace", size)]:
+                batch, rows = self._rows[name, site].change(op, count), self._clients[site].rows
+                insist("a batch", lambda: rows.put(name, f"{op}{night}", batch))  # noqa: B023
+        settings, warm = CASES[name].settings, self._chance.random() < 0.7
+        request = JobRequest(model=name, settings=settings, parent=self._parents[name], warm=warm)
+        return run(self._clients, request, f"{name}{night}")
+
+    def _judge(self, status) -> str | None:
+        name, job, others = status.request.model, status.job, self._twins or self._clients
+        if status.state != "committed":
+            if self._twins:  # so that the numbers stay the same
+                jobs = self._twins[status.home].jobs
+                jobs.cancel(jobs.submit(JobRequest(model=name, wait_for_seal="never")).job)
+            excused = self._options.damage and "damaged a scratch file" in status.reason
+            return None if excused else f"{job} was {status.state}: {status.reason}"
+        self._parents[name] = status.version
+        for site, twin in self._twins.items():
+            twin.rows.put(name, job, self._rows[name, site].whole(), full_from=job)
+        request = status.request
+        if self._twins and self._options.policy != "open":
+            request = replace(request, allowance=status.plan.allowance)
+        if (again := run(others, request, f"{job}-again")).state != "committed":
+            return f"the twin of {job} was {again.state}: {again.reason}"
+        with others[status.home].model(name, again.version) as expected:
+            for site, client in self._clients.items():
+                with client.model(name, status.version, wait_s=HEAL_S) as model:
+                    if not same_bits(model, expected):
+                        return f"{job} has other bits at site {site} than its twin"
+        return None
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser("python -m tests.campaign.repeats", description=__doc__)
+    parser.add_argument("--folder", type=Path, required=True, help="for the nodes")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--nights", type=int, default=6)
+    parser.add_argument("--policy", default="private", choices=["private", "open"])
+    parser.add_argument("--secrets", action="store_true", help="no rehearsal seed, and no twin")
+    parser.add_argument("--damage", action="store_true", help="also flip bits of scratch files")
+    options = parser.parse_args()
+    settings = {"wan": None, "policy": options.policy, "keep_versions": 2 * options.nights}
+    if not options.secrets:
+        settings["rehearsal_seed"] = options.seed
+    overrides = {site: {"memory_bytes": size} for site, size in MEMORY_BYTES.items()}
+    with ExitStack() as stack:
+        sites = Federation(
+            options.folder / "sites", SITES, threads=2, overrides=overrides, **settings
+        )
+        clients, twins, findings = declare(stack.enter_context(sites)), {}, []
+        if not options.secrets:
+            settings |= {"threads": 1, "exposure_limit": AMPLE_EXPOSURE}
+            calm = stack.enter_context(Federation(options.folder / "twin", SITES, **settings))
+            twins = declare(calm)
+        storm = Storm(sites, options.seed, options.damage)
+        nights = Nights(clients, twins, storm, options)
+        for night in range(options.nights):
+            findings += (new := nights.run(night))
+            print(f"night {night}: {'; '.join(new) or 'kept'}", flush=True)
+        logs = (sites.log_file(site, node) for site in SITES for node in sites.nodes(site))
+        events = Counter(re.findall(EVENTS, "".join(log.read_text() for log in logs)))
+        print(f"jobs: {dict(nights.tally)}\nfaults: {dict(storm.tally)}\nlogged: {dict(events)}")
+    return int(bool(findings))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
