@@ -38,10 +38,39 @@ At 320 MiB, the leader was still 30% over. The first wrong guess was kept state,
 | **Also take turns, here three jobs at a time, and trim the heap five times as often.** These two were not measured apart. | 298, 323 and 335 MiB | 26 to 29 s |
 | Count the libraries in full, so that one job runs at a time. Dropped. | 308 MiB | 50 s; two more runs were stopped after about 60 s |
 
-At 800 MiB, the peak is now 726 MiB, in 51 s. Turns avoid the deadlock of the first option above in two ways. All sites prefer the oldest jobs,
-and a job that computes nothing for 5 s gives up its place.
+At 800 MiB, the peak was then 726 MiB, in 51 s.
+
+## Sites that swapped their turns
+
+With room for one job (`--budget-mib 100`), eight jobs of 5 s took 82 s, and another run had not ended after 85 s. The rules had two flaws, which were mended together.
+
+- Each site ranked the jobs by its own cutoffs, so two sites could rank them differently for good.
+- An older job waited until a newer one reached its next step or had idled for 5 s. If two sites began with different jobs, each job waited for the other site.
+  After 5 s **both** sites swapped, and stood as before, one step later.
+
+| option | result |
+| --- | --- |
+| Always admit three jobs. | Rejected on paper. It passes the budget, and four jobs could still swap. |
+| The sites agree on each turn. | Rejected on paper. It costs a crossing, and a cut-off site would hold the turn. |
+| **Rank by the home's time of submission. An older job waits for a newer one only while that computes.** | 33 s, where one job alone took 4 s. |
+
+No wait can last for ever. The oldest job waits only for arithmetic that has begun at its own site, and newer jobs begin no more meanwhile.
+A job that waits for its seal has not asked for a turn yet, and one that waits for a cut-off site loses its turn after 5 s.
+A job whose attempts kept failing would have renewed its turn every 2 s, so each failure now gives the turn up.
+
+## The last 5%
+
+A node takes 102 to 127 MiB before its first job, but a small budget was charged only a quarter of itself for that: 75 MiB at the leader here. So three jobs seemed to fit.
+
+| change, at 320 MiB | peak at a leader |
+| --- | --- |
+| the new turns | 314, 316 and 323 MiB |
+| Trim the heap from 220 MiB on, not 288. Dropped: the leader still held 300 MiB just after a trim. | 310 MiB |
+| **Charge the libraries in full when admitting a second job, and for the state of several.** | 295, 296, 298, 300 and 303 MiB |
+
+The jobs then run one at a time, in 33 to 67 s on an overloaded machine, where one alone took 3 to 7 s. Three at a time took 21 and 24 s, where one took 2 s.
 
 ## What is left
 
-A budget of 320 MiB may still be passed by 5%. With room for only one job, many jobs together are slow. The likely cause is that two sites begin with different jobs,
-and each such mismatch costs the 5 s.
+A job that lost its turn while it waited for a site finishes the step that it had begun. So after a long cut, each waiting job may run one step at the same time, and pass the budget for that long.
+That is the price of never blocking. A budget under the 200 MB that a node needs cannot be kept at all.

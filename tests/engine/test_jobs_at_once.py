@@ -35,6 +35,13 @@ def test_a_large_shard_needs_more_room_than_a_strip():
     assert least_share(2 * GIB, job, 0) < 1 / 8 < least_share(2 * GIB, job, 200 * 2**20)
 
 
+def test_jobs_together_leave_a_small_budget_s_libraries_their_room():
+    budget, job = 300 * 2**20, Shape(100_000, STRIP // 2)
+    assert least_share(budget, job, 0) > 1 / 2
+    assert divide_among(budget, 1, [job])[0].kept_bytes > 0
+    assert {part.kept_bytes for part in divide_among(budget, 1, [job, job])} == {0}
+
+
 @pytest.fixture
 def clock(monkeypatch):
     clock = SimpleNamespace(now_s=0.0, monotonic=lambda: clock.now_s)

@@ -30,12 +30,12 @@ def least_share(budget_bytes: int, job: Shape, shard_bytes: int) -> float:
 
     Shards are laid out while no other kind of task runs, and so have two kinds' room.
     """
-    room_bytes = _ROOM_SHARE * _usable(budget_bytes, _COLUMN_BYTES * job.columns)
+    room_bytes = _ROOM_SHARE * _spare(budget_bytes, [job])
     return max(_STRIP_TASK_ARRAYS * job.strip_bytes, shard_bytes / 2) / max(room_bytes, 1)
 
 
-def _usable(budget_bytes: int, columns_bytes: int) -> int:
-    return max(budget_bytes * 3 // 4, budget_bytes - _LIBRARY_BYTES - columns_bytes)
+def _spare(budget_bytes: int, jobs: Sequence[Shape]) -> int:
+    return budget_bytes - _LIBRARY_BYTES - _COLUMN_BYTES * sum(job.columns for job in jobs)
 
 
 def divide(budget_bytes: int, threads: int, columns: int, strip_bytes: int) -> Memory:
@@ -47,14 +47,17 @@ def divide_among(budget_bytes: int, threads: int, jobs: Sequence[Shape]) -> list
     """Jobs share the room for work that one would have, and one limit covers the state of all.
 
     Each may run at least one task of a kind. If those do not all fit, the jobs take `Turns`.
+    Only a job that runs alone may keep state in what a small budget owes to the libraries.
     """
-    *others, widest = sorted(_COLUMN_BYTES * job.columns for job in jobs)
-    usable = _usable(budget_bytes, widest)
+    widest = max(jobs, key=lambda job: job.columns)
+    usable = max(budget_bytes * 3 // 4, _spare(budget_bytes, [widest]))
     most_tasks, work = _TASKS_PER_THREAD * threads + 1, []
     for job in jobs:
         task_bytes = _STRIP_TASK_ARRAYS * job.strip_bytes
         alone = min(int(_ROOM_SHARE * usable), max(most_tasks * task_bytes, usable // 20))
         share = max(alone // len(jobs), min(alone, task_bytes))
         work.append((max(1, min(most_tasks, share // task_bytes)), share))
-    kept_bytes = max(0, usable - sum(others) - _WORK_SHARES * sum(share for _, share in work))
+    if len(jobs) > 1:
+        usable = _spare(budget_bytes, jobs)
+    kept_bytes = max(0, usable - _WORK_SHARES * sum(share for _, share in work))
     return [Memory(tasks, 2 * share, kept_bytes) for tasks, share in work]
