@@ -145,6 +145,7 @@ def test_a_wrong_model_version_or_option_is_named_and_leaves_nothing(sites, tmp_
     sites.declare("young")
     for model, options, error, words in [
         ("plais", {}, NotFound, "plais"),
+        ("", {}, BadInput, "name is empty"),
         ("young", {}, NotReady, "no version of model young"),
         ("plays", {"version": 77}, (NotFound, NotReady), "77"),
         ("plays", {"top": -1}, BadInput, "top is -1"),
@@ -157,7 +158,8 @@ def test_a_wrong_model_version_or_option_is_named_and_leaves_nothing(sites, tmp_
 
 def test_a_folder_with_other_files_is_left_alone(sites, tmp_path):
     (notes := tmp_path / "notes.txt").write_text("mine")
-    for out, words in (tmp_path, "notes.txt"), (notes, "is a file"), (notes / "a", "cannot make"):
+    wrong = {tmp_path: "notes.txt", notes: "is a file", notes / "a": "cannot make", "": "empty"}
+    for out, words in wrong.items():
         with pytest.raises(BadInput, match=words):
             sites.scores.write("plays", out)
     assert list(tmp_path.iterdir()) == [notes] and notes.read_text() == "mine"

@@ -20,7 +20,7 @@ from farspan.scores.api import NO_PICK
 from farspan.scores.items import Cache, Items
 from farspan.scores.scorer import Scorer
 from farspan.versions.block import mean_products
-from tests.scores.support import check, check_picks
+from tests.scores.support import TOLERANCE, check, check_picks
 from tests.versions.support import manifest_for
 
 WIDTH, STRIP = 30_000, 2048
@@ -94,6 +94,25 @@ def test_a_node_scores_and_picks_as_a_reader_does(memory_bytes, resolved, skew, 
     short = np.diff(rows.indptr) <= 32  # of longer ones, it takes a sample
     wanted = node.model.fraud_score(rows)[short]
     np.testing.assert_allclose(signals[short, anomaly.FRAUD], wanted, atol=1e-4)
+
+
+@pytest.mark.parametrize("memory_bytes", [ROOMY, TIGHT])
+@pytest.mark.parametrize("k", [1, 12, 200, 300])
+@pytest.mark.parametrize("dtype", ["f4", "f8"])
+def test_long_rows_and_large_values_lose_no_digits(memory_bytes, k, dtype):
+    """Like terms round alike, so their errors add up. The odd rows' terms cancel instead."""
+    node, rng = Node(memory_bytes, skew=0, k=k), np.random.default_rng(k)
+    node.version.whole.components[:] = rng.uniform(0.9, 1, k) / WIDTH**0.5
+    dense = np.zeros((600, WIDTH), dtype)
+    for row, own in enumerate(dense):
+        places = np.sort(rng.choice(WIDTH, int(WIDTH ** rng.random()), replace=False))
+        own[places] = 10 ** rng.uniform(-1, 4)
+        own[places[len(places) // 2 :]] *= (-1) ** row
+    rows = sp.csr_array(dense)
+    exact, deviations = node.model.transform(rows), np.sqrt(node.model.explained_variance_)
+    allowed = np.maximum(TOLERANCE * deviations, np.abs(exact) * 2.0**-23)
+    assert (np.abs(node.score(rows, "everything", 0)[0] - exact) <= allowed).all()
+    assert (np.abs(node.score(rows, "few", 0, threads=1)[0] - exact) <= allowed).all()
 
 
 def test_a_version_beyond_the_budget_is_never_whole_in_memory():

@@ -50,6 +50,8 @@ class ScoreFolder:
     """Making one writes nothing. It raises BadInput unless the place is free, or has scores."""
 
     def __init__(self, place: str | os.PathLike[str]) -> None:
+        if not os.fspath(place):
+            raise BadInput("the name of the folder for the scores is empty")
         folder = locate(place)
         self._folder = folder = replace(folder, path=PurePosixPath(folder.real_path()))
         self._system = folder.system

@@ -313,6 +313,8 @@ def _digest(aligned: "Aligned") -> str:
 
 
 def _path(model: str, version: int | None, what: str) -> str:
+    if not model:
+        raise BadInput("the model's name is empty")
     return url(
         "models", model, "versions", "latest" if version is None else version, "scores", what
     )

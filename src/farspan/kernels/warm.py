@@ -55,12 +55,6 @@ def tasks_of_job(width: int, crowded: bool) -> tuple[list[Task], list[Task]]:
     return [*_DENSE, *tasks[:count], *_PASSES], [*private, *tasks[count:]]
 
 
-def compile_scores(dtype: str, m: int) -> None:
-    """The forward product of so many columns, in both layouts."""
-    for crowded in True, False:
-        _scores(crowded, dtype, m)
-
-
 def compile_short_product() -> None:
     short_matmul.add_short_product(np.zeros((1, 1), np.float32), np.ones((1, 1)), np.ones((1, 1)))
 

@@ -1,18 +1,16 @@
-"""The array work for one thread's run of rows, on the jobs' kernels."""
+"""The array work for one thread's run of rows."""
 
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import DTypeLike
 
 from farspan.arrays import Array
-from farspan.kernels import products
 from farspan.kernels.lengths import squared_lengths
-from farspan.kernels.narrow import Narrow
 from farspan.rows.texts import offsets_of
 from farspan.scores import anomaly
 from farspan.scores.formulas import Doubles, fraud_score
 from farspan.scores.items import Items
+from farspan.scores.product import Product
 
 _LEAST_SAMPLE, _SAMPLE_STEP = 32, 64  # of a row's entries: so many, and one in so many more
 
@@ -52,28 +50,13 @@ class Csr(NamedTuple):
         return Csr(indptr, self.indices[entries], signs)
 
 
-class Product:
-    """Rows times loadings that arrive a panel at a time."""
-
-    def __init__(self, rows: Csr, places: int, k: int, dtype: DTypeLike) -> None:
-        self.result = np.zeros((len(rows.indptr) - 1, k), dtype)
-        self._tiles = None
-        if len(rows.indices):
-            self._tiles = products.lay_out(*rows, places, products.MAX_STRIP_WIDTH)
-
-    def add(self, first: int, panel: Narrow) -> None:
-        if self._tiles is not None:
-            products.add_scores([(self._tiles, self.result)], first, panel)
-
-
 def by_place(items: Items, rows: Csr) -> Csr:
     """Only the resolved items' entries."""
     return rows if items.places is None else Csr(*items.places.rows(*rows))
 
 
 def weighted(items: Items, raw: Csr) -> Csr:
-    values = items.formulas.weighted(*raw, items.idf)
-    return raw._replace(values=values if values.dtype == np.float32 else values.astype(items.dtype))
+    return raw._replace(values=items.formulas.weighted(*raw, items.idf))
 
 
 class Scoring:
@@ -82,11 +65,11 @@ class Scoring:
     def __init__(self, items: Items, raw: Csr, narrow: bool = False) -> None:
         self._formulas = items.formulas
         rows = by_place(items, weighted(items, raw.within(items.width)))
-        self.seen, self.used, places = (rows.indptr, rows.indices), None, len(items.columns)
+        self.seen, self.used = (rows.indptr, rows.indices), None
         if narrow:
             self.used, indices = np.unique(rows.indices, return_inverse=True)
-            rows, places = rows._replace(indices=indices), len(self.used)
-        self.product = Product(rows, places, items.k, items.dtype)
+            rows = rows._replace(indices=indices)
+        self.product = Product(rows, items.k)
 
     def finish(self) -> Array:
         return self._formulas.scores(self.product.result).astype(np.float32, copy=False)
@@ -108,7 +91,7 @@ class Signalling:
         known = by_place(items, sample)
         known.values[:] *= items.facts.inverse_length[known.indices]
         self._known, self._own = np.diff(known.indptr), known.sums(known.values != 0)
-        self.product = Product(known, len(items.columns), items.k, items.dtype)
+        self.product = Product(known, items.k)
 
     def finish(self) -> Doubles:
         sums = self._items.formulas.scaled(self.product.result, partial=True)[0]

@@ -16,10 +16,11 @@ from farspan.concurrency import together
 from farspan.rows.api import RowShard
 from farspan.rows.reading.shards import OnThread
 from farspan.scores.api import Tally
-from farspan.scores.chunk import Csr, Product, by_place, weighted
+from farspan.scores.chunk import Csr, by_place, weighted
 from farspan.scores.formulas import Doubles
 from farspan.scores.items import Items
 from farspan.scores.picks import Picks
+from farspan.scores.product import Product
 from farspan.scores.scorer import multiply, scan
 
 _HIDDEN_SHARE, _USUALLY_HIDDEN_AT_MOST = 0.2, 100
@@ -67,7 +68,7 @@ class _Trial:
         self._hidden_row = row_of_each_entry(self.hidden.indptr)
         placed = [by_place(items, rows) for rows in (whole, shown)]
         self._seen = placed[0].indptr, placed[0].indices
-        self.products = [Product(rows, len(items.columns), items.k, items.dtype) for rows in placed]
+        self.products = [Product(rows, items.k) for rows in placed]
         mean, resolved = items.facts.mean.astype(np.float64), items.facts.resolved
         (others := np.zeros(len(hides)))[~hides] = shown.values
 
@@ -86,7 +87,7 @@ class _Trial:
     def leave_out(self) -> None:
         """The scores of the whole rows and of their shown parts, by loadings without them."""
         items, formulas = self._items, self._items.formulas
-        whole, shown = (formulas.scores(each.result.astype(np.float64)) for each in self.products)
+        whole, shown = (formulas.scores(each.result) for each in self.products)
         totals = max(items.solution.rows - 1, 1) * formulas.deviations.astype(np.float64) ** 2
         self._pulls = self._weights[:, None] * whole / np.maximum(totals, self._squares[:, None])
         self._whole = whole - self._pulls * self._squares[:, None]

@@ -16,12 +16,11 @@ from numpy.typing import NDArray
 from farspan.concurrency import together_within
 from farspan.heap import release_freed_memory
 from farspan.kernels.jit import aligned
-from farspan.kernels.narrow import SLAB, Narrow, narrow
 from farspan.kernels.rows import Renumbering
-from farspan.kernels.warm import compile_scores
 from farspan.parameters import Floats, Parameters
-from farspan.scores.formulas import ZERO_VARIANCE, Formulas
+from farspan.scores.formulas import Formulas
 from farspan.scores.picks import FIRST_RUN, Ranking
+from farspan.scores.product import compile_product
 from farspan.sitelog.host import Host
 from farspan.versions.history import Held
 from farspan.versions.reads import Reads
@@ -32,7 +31,7 @@ KEPT_SHARE, PANEL_SHARE = 4, 32  # of the node's memory budget
 IDLE_S = 900.0  # after which a version's memory is given back
 _BLOCKS_AT_ONCE = 2
 _ITEM_BYTES = 42  # that stay beside its loadings
-_MOST_CANCELLING = 64  # a row's length over a deviation; past it, float32 sums are too coarse
+_LEAST_PANEL = 4096  # places
 _RAREST = 0.01  # of the items' typical mean; lower ones count as equally rare
 
 
@@ -54,10 +53,7 @@ class Items:
         self._host, self._reads, self._held = host, reads, held
         self.solution = solution = held.manifest.solution
         self.k, self.width = solution.k, solution.columns
-        self.formulas = formulas = Formulas(held.manifest, held.mean_products)
-        real = formulas.variance[formulas.variance > ZERO_VARIANCE * formulas.variance[0]]
-        squares = (formulas.mean_square + formulas.variance[0]) / real.min(initial=np.inf)
-        self.dtype = np.dtype(np.float64 if squares > _MOST_CANCELLING**2 else np.float32)
+        self.formulas = Formulas(held.manifest, held.mean_products)
         self._has_idf = held.manifest.model.weighting.idf
 
     async def load(self) -> None:
@@ -68,36 +64,36 @@ class Items:
 
         slots, blocks = asyncio.Semaphore(_BLOCKS_AT_ONCE), range(len(self._held.holders))
         await self._host.io(self._join, await together_within(slots, facts_of, blocks))
-        await self._host.io(compile_scores, self.dtype.name, self.k)
+        await self._host.io(compile_product)
         self.kept = await self._panel(0, self._places_within(KEPT_SHARE))
         self._head = await self.loadings(self.ranking.places[:FIRST_RUN])
 
     @property
     def size_bytes(self) -> int:
         """About what it keeps."""
-        return self.bytes_with(len(self.kept.values))
+        return self.bytes_with(len(self.kept))
 
     def bytes_with(self, places: int) -> int:
-        return self.dtype.itemsize * self.k * (places + FIRST_RUN) + _ITEM_BYTES * self.width
+        return 4 * self.k * (places + FIRST_RUN) + _ITEM_BYTES * self.width
 
     @property
     def is_whole(self) -> bool:
-        return len(self.kept.values) == len(self.columns)
+        return len(self.kept) == len(self.columns)
 
-    async def panels(self, only: Places | None = None) -> AsyncIterator[tuple[int, Narrow]]:
+    async def panels(self, only: Places | None = None) -> AsyncIterator[tuple[int, Floats]]:
         """The loadings of all places, or `only` some, in panels, each after its first position."""
         if only is not None:
-            for first in range(0, len(only), SLAB):
-                yield first, narrow(await self.loadings(only[first : first + SLAB]), self.dtype)
+            for first in range(0, len(only), _LEAST_PANEL):
+                yield first, await self.loadings(only[first : first + _LEAST_PANEL])
             return
         yield 0, self.kept
         step = self._places_within(PANEL_SHARE)
-        for first in range(len(self.kept.values), len(self.columns), step):
+        for first in range(len(self.kept), len(self.columns), step):
             yield first, await self._panel(first, first + step)
 
     async def loadings(self, places: Places) -> Floats:
         """(n, k), of places in any order."""
-        away = np.flatnonzero(places >= len(self.kept.values))
+        away = np.flatnonzero(places >= len(self.kept))
         loadings = await self._host.io(self._of_kept, places)
         if len(away):
             items = await self._reads.items(self._held, self.columns[places[away]].tolist())
@@ -113,12 +109,10 @@ class Items:
         return self._of_kept(self.ranking.places[run]) if run.start else self._head
 
     def _of_kept(self, places: Places) -> Floats:
-        return self.kept.values.take(places, 0, mode="clip").astype(np.float32, copy=False)
+        return self.kept.take(places, 0, mode="clip")
 
     def _places_within(self, share: int) -> int:
-        """Whole slabs, which is what the kernels take."""
-        slab_bytes = SLAB * self.k * self.dtype.itemsize
-        return SLAB * max(1, self._host.config.memory_bytes // share // slab_bytes)
+        return max(_LEAST_PANEL, self._host.config.memory_bytes // share // (4 * self.k))
 
     def _facts(self, block: Parameters) -> Facts:
         formulas, loadings, resolved = self.formulas, block.components, block.resolved
@@ -139,9 +133,9 @@ class Items:
         self.ranking = Ranking.of(facts.length, facts.mean[facts.resolved], self.k)
         self._block_starts = np.cumsum([0, *(len(part.length) for part in parts)])
 
-    async def _panel(self, first: int, stop: int) -> Narrow:
+    async def _panel(self, first: int, stop: int) -> Floats:
         stop, starts = min(stop, len(self.columns)), self._block_starts
-        values = aligned((stop - first) * self.k, self.dtype).reshape(-1, self.k)
+        values = aligned((stop - first) * self.k, np.float32).reshape(-1, self.k)
 
         async def fill(index: int) -> None:
             loadings = (await self._reads.block(self._held, index)).components
@@ -151,7 +145,7 @@ class Items:
 
         blocks = np.flatnonzero(np.maximum(starts[:-1], first) < np.minimum(starts[1:], stop))
         await together_within(asyncio.Semaphore(_BLOCKS_AT_ONCE), fill, blocks.tolist())
-        return narrow(values, self.dtype)
+        return values
 
 
 class Cache:

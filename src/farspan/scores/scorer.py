@@ -8,15 +8,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from farspan.concurrency import together
-from farspan.kernels.products import MAX_ROWS
 from farspan.parameters import Floats
 from farspan.rows.api import RowShard
 from farspan.rows.reading.shards import OnThread
 from farspan.scores.api import NO_PICK
-from farspan.scores.chunk import Csr, Product, Scoring, Signalling
+from farspan.scores.chunk import Csr, Scoring, Signalling
 from farspan.scores.formulas import Doubles
 from farspan.scores.items import Items, Places
 from farspan.scores.picks import Picks
+from farspan.scores.product import Product
 
 _LEAST_CHUNK_ROWS = 256
 
@@ -27,7 +27,7 @@ class Scorer:
     def __init__(self, items: Items, shard: RowShard, run: OnThread, threads: int = 1) -> None:
         self._items, self._run = items, run
         rows, count = Csr(shard.indptr, shard.indices, shard.values), len(shard.key_hashes)
-        chunks = max(1, min(threads, count // _LEAST_CHUNK_ROWS), -(-count // MAX_ROWS))
+        chunks = max(1, min(threads, count // _LEAST_CHUNK_ROWS))
         bounds = [count * chunk // chunks for chunk in range(chunks + 1)]
         self._chunks = [rows.rows(*each) for each in pairwise(bounds)]
 
