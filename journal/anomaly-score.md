@@ -29,7 +29,9 @@ few percent of bots hardly move those. The worst signal counts, which also gives
 | Bound each spread by 1.25 times that of the upper quartile | With a fifth of the rows bots, the AUC on Zipf rows rose from 0.943 to 0.976. With 1%, nothing changed. |
 | Give a mean over n items a spread of at least 0.5 / n | Where most users have one item, all tie, and any other value was 50 deviations out. With the line above, private Gowalla fell from 0.83 to 0.78, in one run each. |
 | Allow length half a deviation, and not one | Worse: on Gowalla 0.929 for 0.943, and twice the honest rows at 3 on Zipf rows. |
-| Take the means over 32 evenly spaced items | It cost at most 0.03 of `fraud_score`'s AUC, and 64 items cost 0.01. A row now gives 32, and one in 64 beyond, so long rows need no second full product. |
+| Take the means over 32 evenly spaced items | It cost at most 0.03 of `fraud_score`'s AUC, and 64 items cost 0.01. So long rows need no second full product. |
+| Take them over 96, or one item in 64 if that is more | 32 was too few for rows that we had not tuned on: 80 of 3,000 equally popular items, with 24 faint tastes. Random bots' AUC was 0.930 with 32 items, 0.961 with 48, 0.972 with 64, and 0.979 with 96 or all. `equal` rose from 0.956 to 0.983, and the real sets did not change. |
+| Allow rarity a whole deviation, tried again | CiteULike-a gained 0.004, and Gowalla lost 0.002. Not kept. |
 
 **Limits.** Where a user's tastes are not in the model and all items are equally popular, nothing tells that user from a random bot. At k = 32 with 40 fading
 tastes, the AUC stayed at 0.91, and k = 64 gave 0.96. An AUC is about order, and 3 is a cautious bar: on both real sets it lists every farm, but almost none

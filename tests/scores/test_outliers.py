@@ -43,6 +43,16 @@ def test_every_kind_of_bot_stands_out(sites, tmp_path, dataset, values):
     assert [o.anomaly for o in worst] == [lines[o.key]["anomaly"] for o in worst] == highest
 
 
+def test_random_bots_stand_out_among_faint_tastes_and_equally_popular_items(sites, tmp_path):
+    honest = matrix(Recipe(12_000, 3000, 80, "equal", sites=1, seed=5, tastes=24), 0)
+    sites.declare("faint", 3000)
+    sites.put("faint", *labelled(honest, {"random": bots_among(honest, 200)["random"]}))
+    sites.fit("faint-model", "faint", k=48, weighting=Weighting(values="log1p"))
+    sites.scores.write("faint-model", tmp_path / "out")
+    lines = read(tmp_path / "out")
+    assert areas(lines, [line["anomaly"] for line in lines.values()])["random"] > 0.95
+
+
 def test_an_admin_quarantines_the_listed_rows_and_the_next_job_lacks_them(sites):
     honest = HONEST["tastes"]
     row_keys = sites.fill("wave", honest)

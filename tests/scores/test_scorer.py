@@ -91,7 +91,7 @@ def test_a_node_scores_and_picks_as_a_reader_does(memory_bytes, resolved, skew, 
     check_all(node.model, rows, scores, picks)
     check_all(node.model, rows[:30], *node.score(rows[:30], "few", 10, threads=1))
     np.testing.assert_array_equal(signals, node.score(rows, "signals"))
-    short = np.diff(rows.indptr) <= 32  # of longer ones, it takes a sample
+    short = np.diff(rows.indptr) <= 96  # of longer ones, it takes a sample
     wanted = node.model.fraud_score(rows)[short]
     np.testing.assert_allclose(signals[short, anomaly.FRAUD], wanted, atol=1e-4)
 
