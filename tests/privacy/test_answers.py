@@ -82,9 +82,9 @@ def test_bulky_nights_lose_no_items_and_do_not_overrate_faint_ones(monkeypatch, 
     _, cold, *_, night = results
     before, after = (each.solution.quality.resolved_items for each in (cold, night))
     assert 0.5 < before < 0.98 and after > before - 0.01
-    np.testing.assert_allclose(*median_cosines(matrices, night), atol=0.2)
+    np.testing.assert_allclose(*median_cosines(matrices, night), atol=0.15)
     true, rated = median_cosines(matrices, night, published=False)
-    np.testing.assert_allclose(true[1:], rated[1:], atol=0.2)  # the rarest are nearly half zeros
+    np.testing.assert_allclose(true[1:], rated[1:], atol=0.15)  # the rarest are nearly half zeros
 
 
 def test_empty_items_do_not_overshoot_on_a_flat_spectrum():
@@ -116,7 +116,7 @@ def test_nights_bring_back_items_that_a_first_job_left_at_zero():
         night = fit(matrices, 4, ANY_COST, policy="private", **how)
     zeroed, kept = cold.reliability == 0, night.reliability > 0
     assert "step" in night.mail.bytes_by_kind() and zeroed.mean() > 0.05
-    assert kept[zeroed].mean() > 0.2 and kept[~zeroed].mean() > 0.9
+    assert kept[zeroed].mean() > 0.3 and kept[~zeroed].mean() > 0.9
     assert np.array_equal(night.components.any(axis=0), kept)
 
 

@@ -5,6 +5,7 @@ import pytest
 
 from farspan.report.accuracy import exact_pca
 from farspan.report.exact import bounded
+from farspan.specs import MIN_RELIABILITY
 from tests.algorithm import sweep, tables
 from tests.privacy.test_figures import private, thirds
 from tests.privacy.test_price import generated
@@ -38,15 +39,19 @@ def years(seed):
 
 @pytest.mark.parametrize("name", DROWNED)
 def test_short_rows_are_rated_truly(name):
+    """The least rating stands for any cosine up to it."""
     k, shape, more = DROWNED[name]
     sites, result = generated(*shape, sites=6, values="binary", **more), None
     for _ in range(2):
         result = private(sites, k, result)
         published = np.flatnonzero(result.reliability)
-        excess = (result.reliability - cosines(sites, result))[published]
-        halves = np.array_split(excess[np.argsort(result.reliability[published])], 2)
-        most = 0.15 if name == "short rows" else 0.2
-        assert len(published) > 50 and max(abs(each.mean()) for each in halves) < most
+        true, counts = cosines(sites, result), sum((x != 0).sum(axis=0) for x in sites)
+        halves = np.array_split(published[np.argsort(result.reliability[published])], 2)
+        fifths = np.array_split(published[np.argsort(counts[published])], 5)
+        assert len(published) > 50
+        for each in [*halves, *fifths]:
+            excess = result.reliability[each].mean() - max(true[each].mean(), MIN_RELIABILITY)
+            assert abs(excess) < (0.15 if name == "short rows" else 0.2)
 
 
 @pytest.mark.parametrize("seed", [82, 153, 157, 162])
@@ -88,6 +93,11 @@ def test_clear_lines_of_components_that_exact_pca_lacks_are_not_rated_highly():
     assert abs(overrating(sites, result)) < 0.2
 
 
+def test_items_that_a_column_of_years_drowns_are_not_rated_highly():
+    result = private(thirds(years(1)), 1)
+    assert result.reliability[-1] > 0.99 and 0 < np.quantile(result.reliability[:-1], 0.9) < 0.4
+
+
 def test_nights_do_not_lower_ratings_again_and_again():
     sites = generated(20_000, 500, 8, "equal", sites=2, tastes=100, values="binary")
     result = first = private(sites, 8)
@@ -101,17 +111,19 @@ def test_nights_do_not_lower_ratings_again_and_again():
 def test_faint_lines_of_strong_tastes_are_published_with_true_ratings():
     sites = generated(10_000, 15_000, 6, sites=6, values="binary")
     result = private(sites, 32)
-    assert result.solution.quality.resolved_items > 0.1 and abs(overrating(sites, result)) < 0.15
+    counts = sum((x != 0).sum(axis=0) for x in sites)
+    faint = (counts >= 12) & (counts < 24)  # items of under about 6 rows have no line
+    assert (result.reliability[faint] > 0).mean() > 0.5 and abs(overrating(sites, result)) < 0.15
 
 
 def test_a_faint_line_that_one_night_left_out_comes_back():
     sites = generated(10_000, 15_000, 6, sites=6, values="binary")
     night = private(sites, 32, first := private(sites, 32))
-    faint = (first.reliability > 0.32) & (first.reliability < 0.4)
+    faint = (first.reliability > 0.32) & (first.reliability < 0.5)
     left, _, right = np.linalg.svd(night.components * ~faint, full_matrices=False)
     fields = {"reliability": night.reliability * ~faint, "components": left @ right}
     back = private(sites, 32, night._replace(**fields)).reliability[faint] > 0
-    assert faint.sum() > 200 and back.mean() > 0.5
+    assert faint.sum() > 200 and back.mean() > 0.75
 
 
 def test_items_beside_a_column_of_years_are_rated_truly():

@@ -12,26 +12,21 @@ import numpy as np
 
 from farspan.algorithm.parent import read_parent
 from farspan.algorithm.privacy import gram, passes, shrink, state
-from farspan.algorithm.privacy.bounded import row_lengths
 from farspan.algorithm.privacy.items import CHURN
 from farspan.algorithm.privacy.passes import Dose, Frame
+from farspan.algorithm.privacy.ratings import rated
 from farspan.algorithm.privacy.strips import Strips
 from farspan.algorithm.probes import random_bytes
 from farspan.arrays import Array, reciprocal
 from farspan.codec.matrices import mirrored
 from farspan.dataflow.blocks import Block, Deferred, combine, inner, mapped, mixed
-from farspan.specs import MIN_RELIABILITY
 
 _DEPENDENT = 1e-5  # of a direction's square: the least that must lie outside the earlier ones
 _SHIFT = 0.5  # of the weakest value: the most that an item's own spread lengthens its step by
-_MOST_GUIDES = 1024
-_GUIDING = 0.25  # of the items, at most
 _LEAST_VALUE = 0.5  # of a direction's last value, or of what its items' spreads give it
 _WIDE_RANGE = 100  # of values, from which directions are rounded finely
 _USEFUL = 0.05  # of a value: the noise on a whole row of a Gram matrix
-LOUD_COSINE = 0.68  # of a line without noise, if noise drowns most others
-_COUNTED, _UNCOUNTED = 2.5, 0.58  # deviations of a mass, under which no cosine is above that
-_SURE_COSINE = 0.7  # from which a line shows that its item has rows, whatever its mass
+_UNEVEN = 3  # the mean rise of the values over their median rise
 _MOST_MAGNIFIED = 3
 _FLOORS = 0.01, 0.4  # of the components' mean value, and of their least
 _SEED = 1e-4  # the length of the random part of an inherited direction
@@ -46,10 +41,12 @@ class Estimate(NamedTuple):
     table: Block
     frame: Frame
     ratings: Block | None = None  # each line's expected cosine with the truth, or 0 if left out
+    stale: bool = False  # whether the evidence is of an earlier night's rows
 
     def turned(self, strips: Strips, mix: Array, values: Array) -> "Estimate":
         """With other directions in the same span."""
-        table = strips.kept(mixed([self.table], beside_noise(mix, self.frame.values, values)))
+        both = beside_noise(mix, self.frame.values, floored(strips, values, strips.k))
+        table = strips.kept(mixed([self.table], both))
         return Estimate(
             table, self.frame._replace(mix=self.frame.mix @ mix, values=values), self[2]
         )
@@ -67,6 +64,7 @@ class Step(NamedTuple):
     values: Array
     moved: float  # the share of the variance by which the lines have moved, beyond their noise
     cost: float  # as in `passes.Product`
+    unfloored: Array | None = None  # the values, where a pass shows them to be under their floor
 
 
 def floored(strips: Strips, values: Array, judged: int) -> Array:
@@ -82,7 +80,9 @@ def floored(strips: Strips, values: Array, judged: int) -> Array:
 def beside_noise(mix: Array, old: Array, new: Array) -> Array:
     """For a table, whose variances follow the directions' values from the `old` to the `new`."""
     both = np.pad(mix, ((0, 1), (0, 1)))
-    both[-1, -1] = np.median(ratios) if len(ratios := (new / old)[new > 0]) else 1
+    mean = (reciprocal(old) @ np.square(mix) * new).mean()
+    # If a few values have risen far, their columns' noise would pass for signal under the median.
+    both[-1, -1] = max(np.median(new / old), mean / _UNEVEN) or 1
     return both
 
 
@@ -177,14 +177,13 @@ async def inherited(strips: Strips) -> Estimate:
     values = floored(strips, np.nan_to_num(values).clip(0, 4 * n), strips.k)
 
     def aged(strip: int, table: Array) -> Array:
-        left, spreads = strips.of(items.left, strip), strips.of(strips.spreads, strip)
+        left = strips.of(items.left, strip)
         mass, news = strips.of(items.mass, strip), strips.of(items.news, strip)
         gained = news * (news > items.noise) * reciprocal(np.maximum(mass - news, news))
         table[:, -1] *= np.square(1 + gained)
         table[:, -1] += np.square(gained) * _mean_squares(strips, table[:, :-1], values)
         table[:, :-1] *= (left * (1 + gained))[:, None]
         table[:, :-1] += _SEED * _random(strips, strips.m, strip)
-        table[:, -1] += CHURN * np.minimum(spreads, values[0]) / (n * n)
         return table
 
     async def part(strip: int) -> Deferred:
@@ -192,7 +191,17 @@ async def inherited(strips: Strips) -> Estimate:
         make = partial(state.table, packed, old, strips.places(strip), values / n, strips.scale)
         return lambda: aged(strip, make())
 
-    return await settled(strips, Step(strips.kept(Block(strips.m + 1, part)), values, 0, 0), False)
+    step = Step(strips.kept(Block(strips.m + 1, part)), values, 0, 0)
+    return (await settled(strips, step, False))._replace(stale=True)
+
+
+def _lag(drift: Array, noise: Array) -> Array:
+    """The variance by which an average of nightly views trails a line that drifts each night.
+
+    It is that of a Kalman filter's steady state. It raises the gain, but is no noise in the
+    evidence: if it were counted as such, faint lines would fade from night to night.
+    """
+    return np.asarray((drift + np.sqrt(drift * (drift + noise))) / 2)
 
 
 async def stepped(
@@ -223,9 +232,10 @@ async def stepped(
         if turning:
             values, turn = (a[..., ::-1] for a in np.linalg.eigh(own))
         least = np.minimum(chance, frame.values) @ np.square(turn) * _LEAST_VALUE
-        return floored(strips, np.maximum(values, least), judged), turn
+        return np.maximum(values, least), turn
 
-    values, turn = await strips.site.compute(ritz)
+    unfloored, turn = await strips.site.compute(ritz)
+    values = floored(strips, unfloored, judged)
     capped, noise = values * product.kept, np.square(units) @ np.square(turn)
     values = values if turning else frame.values
 
@@ -243,14 +253,19 @@ async def stepped(
         """The variances of the evidence and of the view, and each line's news over both."""
         known = table[:, -1:].astype(np.float64) + state.UNKNOWN * forget
         blur = product.variances(strip) * np.square(steps(strip)) * (noise * values / n)
+        if old.stale:
+            drift = CHURN * np.minimum(strips.of(strips.spreads, strip), values[0]) / (n * n)
+            known += _lag(drift, blur.mean(axis=1))[:, None]
         ratios = (np.square(news) * (values / n) / (known + blur)).mean(axis=1)
         return known, blur, ratios, strips.of(strips.groups, strip)
 
     def blended(strip: int, news: Array, table: Array) -> Array:
         known, blur, ratios, groups = compared(strip, news, table)
         gains = shrink.gains(moves.share(ratios, groups)[:, None], known, blur)
-        left = (gains * blur).mean(axis=1, keepdims=True)
-        return np.hstack([table[:, :-1] + gains * news, left], dtype=np.float32)
+        left = np.square(1 - gains) * table[:, -1:] + np.square(gains) * blur
+        return np.hstack(
+            [table[:, :-1] + gains * news, left.mean(axis=1, keepdims=True)], dtype=np.float32
+        )
 
     def moved(strip: int, news: Array, table: Array, _: Array) -> Array:
         squares = _mean_squares(strips, news[:, :judged], values[:judged])
@@ -264,7 +279,8 @@ async def stepped(
     (squares,) = await strips.sum(moved, view, before, table)
     for each in view, old.table:
         each.drop()
-    return Step(table, values, float(squares * n / values[:judged].mean()), product.cost)
+    unfloored = np.where(values > values.min(), values, np.minimum(unfloored, values))
+    return Step(table, values, float(squares * n / values[:judged].mean()), product.cost, unfloored)
 
 
 async def accelerated(
@@ -296,59 +312,20 @@ async def accelerated(
     return Estimate(table, frame._replace(values=frame.values.clip(values[-1] / 2)))
 
 
-def _guiding(strips: Strips) -> Array:
-    """The heaviest items, whose lines are the guides of `shrink.denoised`."""
-    mass = strips.items.mass[crossing := np.flatnonzero(np.isfinite(strips.scales))]
-    count = min(_MOST_GUIDES, int(_GUIDING * len(mass)) + 1)
-    return np.asarray(crossing[np.argsort(-mass, kind="stable")[:count]])
-
-
 async def settled(strips: Strips, step: Step, last: bool, base: Frame | None = None) -> Estimate:
     """The directions that the evidence bears out. The `last` ones have no line of mostly noise."""
     values, m = step.values, len(step.values)
-    counted = strips.items.mass > _COUNTED * strips.items.doubts
-
-    def ratios(strip: int, table: Array) -> tuple[Array, Array]:
-        own = _mean_squares(strips, table[:, :-1], values) / table[:, -1].clip(1e-37)
-        return own, strips.of(strips.groups, strip)
-
-    def white(table: Array) -> Array:
-        return np.asarray(table[:, :-1] * np.sqrt(values / strips.n))
-
-    def own(strip: int) -> tuple[Array, Array]:
-        """The strip's lines that are guides, and which guides they are."""
-        items = strips.places(strip) + strips.rows.layout.span(strip).start
-        return np.intersect1d(items, guiding, assume_unique=True, return_indices=True)[1:]
-
-    def guides_in(strip: int, table: Array) -> Array:
-        found, (lines, places) = np.zeros((len(guiding), m)), own(strip)
-        found[places] = white(table[lines])
-        return np.asarray(found * reciprocal(row_lengths(found))[:, None])
-
-    def shrunk(strip: int, table: Array) -> Array:
-        seen, noise = ratios(strip, table), np.sqrt(table[:, -1:].clip(1e-37), dtype=np.float64)
-        lines = (white(table) / noise).astype(np.float32)
-        cosines = np.maximum(signal.cosine(*seen), shrink.standing_out(lines).max(axis=1))
-        cosines *= (cosines > _SURE_COSINE) | ~strips.of(strips.items.unused, strip)
-        cosines *= LOUD_COSINE if strips.loud else 1
-        cosines = np.minimum(cosines, np.where(strips.of(counted, strip), 1, _UNCOUNTED))
-        cosines *= (cosines >= np.float32(MIN_RELIABILITY)) & ~strips.of(strips.items.gone, strip)
-        lines = shrink.denoised(lines, signal.share(*seen), guides, own(strip))
-        lines *= noise / np.sqrt(values / strips.n) * (cosines[:, None] > 0 if last else 1)
-        return np.column_stack([lines, cosines]).astype(np.float32)
+    unfloored = values if step.unfloored is None else step.unfloored
 
     def rescaled(_: int, table: Array, shrunk: Array, w: Array) -> Array:
-        evidence = w + combine([lambda: table[:, :-1] - shrunk[:, :-1]], mix)
+        evidence = w / excess + combine([lambda: table[:, :-1] - shrunk[:, :-1]], mix)
         return np.column_stack([evidence, table[:, -1] * factor]).astype(np.float32)
 
-    guiding = await strips.site.compute(_guiding, strips)
-    guides = await strips.sum(guides_in, step.table)
-    counts = await strips.sum(lambda *a: shrink.census(*ratios(*a)), step.table)
-    signal = await strips.site.compute(shrink.Posterior.of, counts, m)
-    both = strips.kept(mapped(m + 1, shrunk, step.table))
+    both = await rated(strips, step.table, values, unfloored, last)
     frame, mix = await framed(strips, mapped(m, lambda _, a: a[:, :-1], both), values, None, base)
     # A direction that is all noise would magnify that without end.
-    mix = mix[-m:] / (np.sqrt(np.square(mix[-m:]).sum(axis=0)) / _MOST_MAGNIFIED).clip(1)
+    excess = (np.sqrt(np.square(mix[-m:]).sum(axis=0)) / _MOST_MAGNIFIED).clip(1)
+    mix = mix[-m:] / excess
     factor = float(np.median(np.square(mix.diagonal()))) or 1
     table = strips.kept(mapped(m + 1, rescaled, step.table, both, frame.w))
     ratings = strips.kept(mapped(1, lambda _, a: a[:, -1:].copy(), both))

@@ -56,12 +56,14 @@ class Items(NamedTuple):
     full: Array  # the items whose means dwarf all else. Their masses are about those.
     surge: float  # the most that the masses' sure rises may add to one direction's squares
     recounted: float  # the exposure of a second count
+    total: float  # of tonight's masses, which has none of the bias that blending gives faint ones
 
     def over(self, units: Array) -> "Items":
         """With each item's figures divided by its unit. The `noise` is the largest."""
         return self._replace(
             mean=self.mean / units,
             mass=self.mass / units,
+            total=self.total + float(self.mass @ (1 / units - 1)),
             noise=float(self.noise / units.min()),
             doubts=self.doubts / units,
             news=self.news / units,
@@ -251,6 +253,7 @@ def _items(
         full=np.flatnonzero(offsets),
         surge=float(np.square(sure).sum() * survey.value_bound / (sure.max() or 1)),
         recounted=recounted,
+        total=float(seen.mass.sum()),
     )
 
 

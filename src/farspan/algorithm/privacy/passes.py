@@ -22,6 +22,8 @@ from farspan.dataflow.blocks import Block, combine, mapped, mixed
 BIAS, _FLAT_BIAS, _LOUD_BIAS = 0.2, 6.0, 0.01
 _CAPS, _SUMS, _INSIDE = 0.02, 0.02, 0.02  # shares of a pass's exposure
 _LOWEST_CAP = 0.02  # a quantile
+_WIDE_RANGE = 10  # the largest values over a usual row's largest
+_LEAST_SCORE = 2  # deviations, up to which no cap takes from such a value in the heaviest item
 _FREE = 0.05  # of the job's loss: noise that costs less than this is raised
 _CHEAP, _BULKY_CHEAP = 0.1, 4  # the same, of noise that is not worth the bytes of masks
 _ROUNDING, _MOST_ROUNDING = 0.05, 0.16  # of the loss, and of what chance gives a line
@@ -92,17 +94,28 @@ def flatness(values: Array, judged: int) -> float:
 
 
 def cheapest(
-    parts: Histogram, power: float, cost: Callable[[Array], Array], bias: float
+    parts: Histogram, power: float, cost: Callable[[Array], Array], bias: float, least: float = 0
 ) -> tuple[float, float]:
     """The cap whose noise and bias cost least, and the share of the variance that it leaves.
 
     `cost` is that of the noise, given each cap over that share. `power` is as in `Histogram.lost`.
     """
-    heights = parts.heights
-    caps = heights[(heights >= parts.quantile(_LOWEST_CAP)) & (heights <= parts.highest())]
+    heights, least = parts.heights, min(max(parts.quantile(_LOWEST_CAP), least), parts.highest())
+    caps = heights[(heights >= least) & (heights <= parts.highest())]
     lost = parts.lost(caps, power)
     best = int(np.argmin(cost(caps / (1 - lost)) + bias * lost * lost / (1 + _LEVELLING * lost)))
     return float(caps[best]), float(1 - lost[best])
+
+
+def _least_cap(strips: Strips) -> float:
+    """Where values range widely, as prices do, the components lie in the largest ones.
+
+    A low cap would then leave only the rows that have none of those.
+    """
+    large = strips.survey.value_bound * strips.scale
+    if large < _WIDE_RANGE * strips.shape.reach:
+        return 0.0
+    return float(_LEAST_SCORE * large / strips.scales[np.argmax(strips.items.mass)])
 
 
 async def _capped(strips: Strips, frame: Frame, dose: Dose) -> tuple[Block, Array, float, float]:
@@ -134,7 +147,9 @@ async def _capped(strips: Strips, frame: Frame, dose: Dose) -> tuple[Block, Arra
         return white, even, shape.reach * math.sqrt(width), 1.0
     bias = BIAS + _FLAT_BIAS * min(strips.usual_spread / judged.min(), 0.5)
     power, parts = parts.power(lengths), parts.extended(shape.longest * frame.largest(strips))
-    cap, kept = cheapest(parts, power, cost, _LOUD_BIAS if strips.loud else bias)
+    cap, kept = cheapest(
+        parts, power, cost, _LOUD_BIAS if strips.loud else bias, _least_cap(strips)
+    )
     if strips.loud or (1 - kept) * width < _UNEVEN:
         return white, even, cap, kept
     bounds = 1, lengths.highest() ** 2

@@ -56,7 +56,6 @@ class Price(NamedTuple):
     cost: float  # the share of exact PCA's variance that is missed
     least: float  # about the least that it may be
     residuals: Array  # relative to the values; none if noise hides them
-    agreement: float  # about the squared cosine between the components and the exact ones
 
 
 class _Products(NamedTuple):
@@ -226,17 +225,14 @@ def _blended(least: float, most: float, before: float) -> float:
 async def price(strips: Strips, probes: Probes, found: Found, probing: Probing) -> Price:
     """Of the first k directions that were `found`."""
     values, before = found.frame.values[: strips.k], probing.before
-    probed, gaps = await probes.outside(found.frame), (values - found.outside.level).clip(0)
+    probed = await probes.outside(found.frame)
 
     async def measured(exposure: float, hidden: float) -> tuple[_Loss, Price]:
         seen = await _products(strips, probed, found, exposure, hidden)
         loss = _loss(found, seen)
         least, most = (_cost(strips, found, loss, each) for each in (-1, _DOUBT))
-        turned = loss.squares.clip(0) * np.square(_slopes(gaps, loss.squares.clip(0)))
-        flatness = found.outside.flatness(found.frame.values[-1])
-        agreement = float(1 - (1 + flatness * flatness) * np.median(turned / (1 + turned)))
         cost, residuals = _blended(least, most, before), _residuals(found, seen, loss)
-        return loss, Price(cost, least, residuals, agreement)
+        return loss, Price(cost, least, residuals)
 
     loss, first = await measured(probing.usual, 0)
     whole, allowed = float(values.sum()) or 1.0, max(probing.doubt, _PRECISION * first.least)

@@ -40,6 +40,7 @@ _SURE_FAN = 4  # and from which it counts in full
 _AUDIBLE = 3  # deviations of a pass's noise: the fewest fans that are worth a search
 _CLEAR = 8  # the same: fans whose sum needs no more exposure
 _HEARD = 0.25  # of the square that the look expects of the fans' sum
+_SCRAMBLING = 0.5  # of a value: the noise from which a merge would mix the scouts in at random
 _STAYING = 1 / 3  # of a rise: what a search that has failed leaves outside
 _CLIMBING = 1.08  # times its last value: a scout that another pass would improve
 _BLURRED = 0.8  # of the weakest component: a blur that may hide a trend
@@ -300,6 +301,11 @@ async def _merged(
     mix[len(a.mix) :, m:] = b.mix
     both = Frame(a.strips + b.strips, a.scores + b.scores, mix, np.r_[a.values, b.values])
     found = await gram.ritz(strips, both, m, exposure, capped)
+    blur = 2 * found.noise * math.sqrt(len(found.values))  # the noise's largest eigenvalue
+    best = found.values[np.square(found.mix[m:]).sum(axis=0) > 0.5].max(initial=0)
+    if blur > _SCRAMBLING and best < (2 + blur) * a.values[strips.k - 1]:
+        b.drop()
+        return old
     values = estimate.floored(strips, found.values[:m], strips.k)
     order = estimate.beside_noise(found.mix[:m, :m], a.values, values)
     order = np.vstack([order, np.pad(found.mix[m:, :m], ((0, 0), (0, 1)))])

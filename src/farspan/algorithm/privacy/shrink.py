@@ -33,10 +33,10 @@ def _bins(ratios: Array) -> Array:
     return np.asarray(bins.clip(0, _BINS - 1))
 
 
-def census(ratios: Array, groups: Array) -> Array:
+def census(ratios: Array, groups: Array, weights: Array | None = None) -> Array:
     """How many lines of each group have each mean square, over their noise's. These add up."""
     places = groups.astype(np.intp) * _BINS + _bins(ratios)
-    return np.bincount(places, minlength=GROUPS * _BINS).reshape(GROUPS, _BINS)
+    return np.bincount(places, weights, minlength=GROUPS * _BINS).reshape(GROUPS, _BINS)
 
 
 class Posterior(NamedTuple):

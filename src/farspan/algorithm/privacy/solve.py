@@ -6,7 +6,7 @@ import numpy as np
 
 from farspan.accountant import DELTA, epsilon_of
 from farspan.algorithm.parent import read_parent
-from farspan.algorithm.privacy import estimate, forecast, state, variances
+from farspan.algorithm.privacy import forecast, state, variances
 from farspan.algorithm.privacy.course import ENOUGH, Course
 from farspan.algorithm.privacy.estimate import Estimate
 from farspan.algorithm.privacy.passes import Frame
@@ -15,11 +15,7 @@ from farspan.algorithm.privacy.strips import Strips
 from farspan.algorithm.publish import Components
 from farspan.arrays import Array
 from farspan.dataflow.blocks import Block, Deferred, inner, mapped, mixed
-from farspan.specs import (
-    MIN_RELIABILITY,
-    Privacy,
-    Quality,
-)
+from farspan.specs import Privacy, Quality
 
 _KEPT_IN_FRAME = 0.5  # of a direction
 
@@ -37,8 +33,7 @@ async def solve(strips: Strips) -> Components:
 async def _components(course: Course, found: Estimate, measured: Price) -> Components:
     strips, outlet, job = course.strips, course.outlet, course.job
     n, k, items, survey, frame = strips.n, strips.k, strips.items, strips.survey, found.frame
-    values, trust = frame.values, estimate.LOUD_COSINE if strips.loud else 1
-    least, doubted = np.float32(MIN_RELIABILITY), min(measured.agreement / trust, 1)
+    values = frame.values
     learned = items.learned * strips.support.shown
     assert found.ratings
 
@@ -51,7 +46,7 @@ async def _components(course: Course, found: Estimate, measured: Price) -> Compo
 
     def ratings(strip: int, own: Array) -> Array:
         whole = np.zeros((job.layout.items(strip), 1), np.float32)
-        whole[strips.places(strip)] = (own * doubted).clip(least) * (own > 0)
+        whole[strips.places(strip)] = own
         return whole
 
     def resolved(strip: int, own: Array) -> Array:
@@ -68,9 +63,7 @@ async def _components(course: Course, found: Estimate, measured: Price) -> Compo
         privacy_cost=measured.cost,
         exposure=outlet.exposure,
         resolved_items=float(count / job.columns),
-        resolved_entries=float(
-            np.clip(mass * n * survey.row_bound / (items.mass.sum() or 1), 0, 1)
-        ),
+        resolved_entries=float(np.clip(mass * n * survey.row_bound / (items.total or 1), 0, 1)),
         variance_error=course.variances.error,
         total_variance_error=course.variances.trace_error,
         mean_noise=math.hypot(items.noise, survey.cut_off) / n * job.settings.centre,

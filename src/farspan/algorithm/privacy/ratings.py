@@ -1,0 +1,103 @@
+"""The signal in each item's evidence, and its rating: the expected cosine with the exact loadings.
+
+A rating has two factors. One is how far the line stands out of its own noise. The other is how near
+its components are to exact PCA's, which on a flat spectrum may have quite other ones.
+"""
+
+import numpy as np
+
+from farspan.algorithm.privacy import shrink
+from farspan.algorithm.privacy.bounded import row_lengths
+from farspan.algorithm.privacy.strips import Strips
+from farspan.arrays import Array, reciprocal
+from farspan.dataflow.blocks import Block, mapped
+from farspan.specs import MIN_RELIABILITY
+
+_MOST_GUIDES = 1024
+_GUIDING = 0.25  # of the items, at most
+_TURNING = 0.5  # of a component's noise: about the part that turns it towards its rivals
+_COUNTED = 2.5  # deviations of a mass, under which its item may have no row
+_UNCOUNTED = 0.58  # the most for such an item, as the error of its mean can pass for signal
+_CLEAR = 0.7  # the cosine of a line that is half signal
+
+
+def _guiding(strips: Strips) -> Array:
+    """The heaviest items, whose lines are the guides of `shrink.denoised`."""
+    crossing = np.flatnonzero(np.isfinite(strips.scales))
+    count = min(_MOST_GUIDES, int(_GUIDING * len(crossing)) + 1)
+    return np.asarray(crossing[np.argsort(-strips.items.mass[crossing], kind="stable")[:count]])
+
+
+def _agreements(values: Array, unfloored: Array, errors: Array) -> Array:
+    """About the cosine between each component and the span of the exact ones.
+
+    An error turns an eigenvector by an angle whose tangent is the error's length over the gap to
+    the other eigenvalues. `errors` are those lengths' squares. And where a floor has raised a
+    value, a pass renews only the true value's share of that direction.
+    """
+    own, spares = np.split(unfloored, [k := len(errors)])
+    gaps = (1 - spares.mean() * reciprocal(own)).clip(0) if len(spares) else np.ones(k)
+    cosines = gaps * reciprocal(np.sqrt(gaps * gaps + _TURNING * errors))
+    return np.asarray(cosines * np.sqrt(own.clip(0) / values[:k]))
+
+
+async def rated(strips: Strips, table: Block, values: Array, unfloored: Array, last: bool) -> Block:
+    """From the table of an `Estimate`: each item's signal, and then its rating or 0.
+
+    In the `last` block, an item without a rating has no line. A line that stands out of its noise
+    has one of `MIN_RELIABILITY` at least, as it captures variance even if exact PCA has other
+    components.
+    """
+    k, m, deviations = strips.k, len(values), np.sqrt(values / strips.n)
+
+    def white(table: Array) -> Array:
+        """In units of the noise."""
+        return np.asarray(table[:, :-1] * deviations / np.sqrt(table[:, -1:].clip(1e-37)))
+
+    def ratios(strip: int, lines: Array) -> tuple[Array, Array]:
+        return np.square(row_lengths(lines)) / lines.shape[1], strips.of(strips.groups, strip)
+
+    def census(strip: int, table: Array) -> Array:
+        """Of whole lines, their noise, their squares, and their parts in the components."""
+        whole = ratios(strip, lines := white(table))
+        noise = table[:, -1] * (table[:, -1] < values[0] / strips.n)  # but for unknown lines
+        each = whole, (*whole, noise), (*whole, noise * whole[0]), ratios(strip, lines[:, :k])
+        return np.array([shrink.census(*own) for own in each])
+
+    def own(strip: int) -> tuple[Array, Array]:
+        """The strip's lines that are guides, and which guides they are."""
+        items = strips.places(strip) + strips.rows.layout.span(strip).start
+        return np.intersect1d(items, guiding, assume_unique=True, return_indices=True)[1:]
+
+    def guides_in(strip: int, table: Array) -> Array:
+        found, (lines, places) = np.zeros((len(guiding), m)), own(strip)
+        found[places] = white(table[lines])
+        return np.asarray(found * reciprocal(row_lengths(found))[:, None])
+
+    def signal(strip: int, table: Array) -> Array:
+        seen = ratios(strip, lines := white(table).astype(np.float32))
+        found = shrink.denoised(lines, in_whole.share(*seen), guides, own(strip))
+        found *= np.sqrt(table[:, -1:].clip(1e-37)) / deviations
+        alone, squares = shrink.standing_out(lines), np.square(found[:, :k])
+        clear = np.maximum(in_whole.cosine(*seen), alone.max(axis=1)) > _CLEAR
+        cosines = in_components.cosine(*ratios(strip, lines[:, :k]))
+        cosines = np.maximum(cosines, alone[:, :k].max(axis=1))
+        ratings = cosines * (squares * agreements).sum(axis=1) * reciprocal(squares.sum(axis=1))
+        unused = strips.of(strips.items.unused, strip)
+        mass, doubt = strips.of(strips.items.mass, strip), strips.of(strips.items.doubts, strip)
+        counted = (mass > _COUNTED * doubt) | (not strips.job.layout.small)  # or it would not cross
+        resolved = clear | ((cosines >= MIN_RELIABILITY) & ~unused)
+        resolved &= ~strips.of(strips.items.gone, strip)
+        ratings = ratings.clip(MIN_RELIABILITY, np.where(counted, 1, _UNCOUNTED)) * resolved
+        return np.column_stack([found * (resolved[:, None] | (not last)), ratings]).astype("f4")
+
+    guiding = await strips.site.compute(_guiding, strips)
+    guides = await strips.sum(guides_in, table)
+    whole, noise, squares, components = await strips.sum(census, table)
+    in_whole = await strips.site.compute(shrink.Posterior.of, whole, m)
+    in_components = await strips.site.compute(shrink.Posterior.of, components, k)
+    errors = (in_whole.shares * noise).sum() / np.square(deviations[:k])
+    kept = (np.square(in_whole.shares) * squares).sum() * np.square(1 / deviations).mean()
+    errors = (errors + 1e-9) / np.clip(kept, 1e-9, 1)  # short directions will be made longer
+    agreements = _agreements(values, unfloored, errors)
+    return strips.kept(mapped(m + 1, signal, table))
