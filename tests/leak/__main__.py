@@ -214,7 +214,8 @@ class Trial:
         options, own = self.options, np.isin(np.arange(len(self.held)), self.sought)
         clean = self.collection.evidence((self.rows[own] != 0).sum(axis=0), clean=True)
         for exposure, draw in itertools.product(options.redraw, range(options.draws)):
-            evidence = redrawn(clean, exposure / self.chain.ledger.spent(), (draw, int(exposure)))
+            seed = draw, int(exposure), options.secret
+            evidence = redrawn(clean, exposure / self.chain.ledger.spent(), seed)
             yield exposure, *mark(search(evidence, options.starts), self.rows, own, self.held)
 
 

@@ -17,6 +17,7 @@ import numpy as np
 import scipy.sparse as sp
 
 from farspan.algorithm.privacy import bounded, gram, lookout, passes, price, release, scouts
+from farspan.algorithm.probes import random_bytes
 from farspan.border.messages import CROSSING_KINDS
 from farspan.dataflow.blocks import mixed
 from farspan.dataflow.messages import Message
@@ -47,8 +48,10 @@ class Seen(NamedTuple):
     def counted(self, rows, scores):
         """The rows as they were scaled down and cut."""
         scales = np.ones(rows.shape[1]) if self.scales is None else self.scales
-        rare = self.support.rare if self.support else np.zeros(len(scales), bool)
-        sizes = bounded.row_sizes((rows.indptr, rows.indices, rows.data), scales, rare, self.cuts)
+        support = self.support or bounded.Support(scales > 0, scales == 0)
+        sizes = bounded.row_sizes(
+            (rows.indptr, rows.indices, rows.data), scales, support, self.cuts
+        )
         most = 1 / np.linalg.norm(scores, axis=1).clip(1e-30)
         reach = bounded.Lines.reach(sizes, self.breadth, self.least, bounded.LOWEST)
         own = sp.csr_array(rows * np.minimum(most / reach, 1)[:, None])
@@ -176,12 +179,14 @@ class Watcher:
 
     async def _on_outside(self, probes, frame):
         if is_observer((strips := probes._strips).site):
-            signs, w = await by_item(strips, probes.w), await by_item(strips, frame.w)
+            signs, w = all_probes(strips), await by_item(strips, frame.w)
+            known = await whole(probes.w, strips.rows.layout.strips)
+            assert np.allclose(signs[np.isfinite(strips.scales)], known)
             self._probes = signs - w @ (w.T @ signs)
 
     async def _on_probes(self, probes, *_):
         if is_observer((strips := probes._strips).site):
-            w = await by_item(strips, probes.w) if self._probes is None else self._probes
+            w = all_probes(strips) if self._probes is None else self._probes
             self._expect("variance", w, w)
 
     async def _on_residuals(self, strips, probed, found, *_):
@@ -227,6 +232,13 @@ async def by_item(strips, block):
     lines = np.zeros((len(strips.scales), block.width), np.float32)
     lines[np.isfinite(strips.scales)] = await whole(block, strips.rows.layout.strips)
     return lines
+
+
+def all_probes(strips):
+    """The rows' scores on the probes take in the items without lines too."""
+    sizes = enumerate(map(strips.rows.layout.items, range(strips.rows.layout.strips)))
+    signs = [random_bytes((size, lookout.PROBES), 2, strip) >> 7 | 1 for strip, size in sizes]
+    return (np.vstack(signs) / lookout.PROBES**0.5).astype(np.float32)
 
 
 def spying(function, spy):

@@ -127,6 +127,20 @@ def test_one_large_value_names_its_item_in_no_message(value):
     assert np.count_nonzero(np.array(places) == 0) <= 3
 
 
+def test_nor_do_all_of_a_job_s_probes_together_favour_that_item():
+    """By chance its mean place among 200 is 100, with a deviation of 20. Unmuted, it is 16."""
+    places, sites = [], with_row(row_of([ITEMS], 1e4, ITEMS + 200))
+    for secret in range(8):
+        order = np.r_[:ITEMS, ITEMS + np.roll(np.arange(200), secret)]  # so its probes differ
+        watcher = Watcher()
+        watcher.run([x[:, order] for x in sites], 4, ANY_COST, policy="private", secret=secret)
+        probed = [each for each in watcher.heard if each.sides and each.kind == "variance"]
+        looks = [next(patterns(e.sides[0], e.matrix, e.sides[1]))[ITEMS:] for e in probed]
+        total = sum(look / look.std() for look in looks)
+        places.append(np.count_nonzero(total > total[secret]))
+    assert np.mean(places) > 40
+
+
 def test_the_size_of_a_row_beyond_the_bound_does_not_show():
     less, more = (
         fit(with_row(row_of(np.arange(40), value, ITEMS + 200)), 8, ANY_COST, policy="private")

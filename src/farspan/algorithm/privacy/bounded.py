@@ -34,7 +34,7 @@ _MILD_RANGE = 10  # of a row's largest value over its smallest
 _LEAST_RANGE = 1.001  # the same, so that equal values are treated alike however they are held
 _RARE_BREADTH = 16  # the most lines of rare items over which a row may spread its full cap
 _SHORT_ROW = 32  # a row of n rare items gets at most n over this of the cap's square in each line
-_HIGHEST, _USUAL, LOWEST, _RARE = 3, 4, 5, 6  # columns of `Lines.sizes`
+_HIGHEST, _USUAL, LOWEST, _RARE, _UNSHOWN = 3, 4, 5, 6, 7  # columns of `Lines.sizes`
 
 Entries = tuple[Array, Array, Array]
 """The indptr, indices and values of CSR rows."""
@@ -201,11 +201,12 @@ def item_sums(
     return Sum(part, 2, scales, step, row_bound, value_bound)
 
 
-def row_sizes(rows: Entries, scales: Array, rare: Array, cuts: bool) -> Array:
+def row_sizes(rows: Entries, scales: Array, support: Support, cuts: bool) -> Array:
     """Each row's length and largest value, and both again over the items' scales.
 
     Then its usual value over those, and the lowest to which `Lines` may cut its values.
-    Last, its reach in the `rare` items' lines, over which a short row has less breadth.
+    Then its reach in the rare items' lines, over which a short row has less breadth.
+    Last, its largest value among the items that are not shown.
     """
     indptr, indices, values = rows
     length, peak = np.sqrt(squared_lengths(indptr, values)), peaks(indptr, values)
@@ -221,8 +222,9 @@ def row_sizes(rows: Entries, scales: Array, rare: Array, cuts: bool) -> Array:
     scaled_length = np.sqrt(squared_lengths(indptr, scaled))
     entries = np.square(scaled_length * reciprocal(usual)).clip(1)  # of items that have lines
     breadth = np.minimum(entries * entries / _SHORT_ROW, _RARE_BREADTH)
-    reach = np.sqrt(squared_lengths(indptr, scaled * rare[indices]) / breadth)
-    return np.column_stack([length, peak, scaled_length, highest, usual, lowest, reach])
+    reach = np.sqrt(squared_lengths(indptr, scaled * support.rare[indices]) / breadth)
+    unshown = peaks(indptr, values * ~support.shown[indices])
+    return np.column_stack([length, peak, scaled_length, highest, usual, lowest, reach, unshown])
 
 
 class Lines:
@@ -250,12 +252,12 @@ class Lines:
         self.cuts = bool(wide and rows.columns.entries <= _MOST_CUT)
 
         def measure(tiles: Arrays) -> Array:
-            return row_sizes(products.entries(tiles), scales, support.rare, self.cuts) * rows.scale
+            return row_sizes(products.entries(tiles), scales, support, self.cuts) * rows.scale
 
         async def part(shard: int) -> Deferred:
             return partial(measure, await rows.tiles(shard))
 
-        self.sizes = cached(rows.site, "sizes of tiles", rows.shard_holders, Block(7, part))
+        self.sizes = cached(rows.site, "sizes of tiles", rows.shard_holders, Block(8, part))
         """As by `row_sizes`."""
 
     @staticmethod
@@ -263,6 +265,17 @@ class Lines:
         """For each row: with scores that are cap / reach long, that value just fills the cap."""
         spread = np.maximum(sizes[:, 2] / math.sqrt(breadth), sizes[:, _RARE])
         return np.asarray(np.maximum(spread, sizes[:, value]).clip(least))
+
+    def muted(self, scores: Block, most: float) -> Block:
+        """The scores of rows that are scaled down to no value over `most` in an item not shown.
+
+        Small sums are bounded only as a whole, so one large value could name its item in them.
+        """
+
+        def scaled(_: int, z: Array, sizes: Array) -> Array:
+            return np.asarray(z * _factors(sizes[:, _UNSHOWN], most)[:, None], z.dtype)
+
+        return mapped(scores.width, scaled, scores, self.sizes)
 
     def capped(
         self, name: str, scores: Block, cap: float, breadth: float, least: float

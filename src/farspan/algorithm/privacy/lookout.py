@@ -45,7 +45,7 @@ class Probes:
         self._strips = strips
         signs = fixed_probes(strips.rows, "probes", PROBES)
         self.w = mapped(PROBES, lambda s, a: a[strips.places(s)] / PROBES**0.5, signs.strips)
-        self.scores = signs.scores
+        self.scores = strips.lines.muted(signs.scores, strips.survey.value_bound * strips.scale)
 
     async def outside(self, frame: Frame) -> Block:
         """The scores of what each row has outside the frame."""
