@@ -42,3 +42,19 @@ and would have paid for each job that had only waited for it. Releases are in st
 So if no other site has paid, only the first can have left, and that is a histogram of under a tenth of the usual allowance.
 
 An allowance has no mu squared unless a site sets `epsilon`. The forgotten message then has no useful bound for a whole row, and the total says that it is incomplete.
+
+An independent check found three refunds in that design, each after two faults. `tests/exposure/test_refunds.py` has them.
+
+| what happened | cause | fix |
+| --- | --- | --- |
+| The restored site joined the job again with other rows, and it committed | Only a job without a version has receipts | A private site refuses a job that it has forgotten |
+| The home's clocks were ahead at the submission | The loss seemed older than the job | A job that the home has from another site's memory counts as forgotten |
+| The home was lost too | It gave the job an age of zero | So does a job without a plan, at a site that has ever had a loss |
+
+For other jobs, a site compares the submission with its loss by its own clocks. If those jump between the two, it can still miss one message.
+
+## What the ledger's code can lose
+
+We looked for code to delete in `exposure/`, which has about 990 lines, and found one unused property. Every other function has a caller.
+About 90 lines serve only the logs of release 0.4.0: its samples, twins, excused amounts and single limit. A restart replays those entries, so they must stay.
+Sums by day and by job look redundant. But without the sums by job, what a site alone paid would hide a loss, and without those by day, a loss of over 4,096 jobs would be refunded.

@@ -53,8 +53,6 @@ async def test_nor_does_a_restore_in_the_middle_of_that_job_or_a_second_one(stag
     for _ in range(2):
         await stage.lose(site)
         await resume(stage, site)
-        if site != "a":  # it may have joined again, which a home cannot
-            await stage.jobs["a"].cancel("night")
         await all_closed(stage)
         usual = stage.table("c").job("night").plan.allowance.usual
         assert paid <= stage.spent(site) == pytest.approx(3 + FIRST_SHARE * usual)

@@ -54,10 +54,6 @@ class Standing(Struct, frozen=True, kw_only=True):
     epsilon_spent: float = 0.0  # that still counts
     total: Guarantee | None = None  # of all jobs ever; None in jobs of earlier releases
 
-    @property
-    def left(self) -> float:
-        return max(0.0, self.limit - self.spent)
-
     def __str__(self) -> str:
         words = f"{self.spent:.3g} of {self.limit:g} spent"
         if self.epsilon_limit:

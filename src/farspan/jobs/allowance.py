@@ -2,6 +2,7 @@
 
 from itertools import takewhile
 
+from farspan.errors import Refused
 from farspan.exposure.books import NO_DAY, Witnessed
 from farspan.exposure.service import Offer
 from farspan.exposure.unfinished import Receipt
@@ -54,6 +55,18 @@ async def note_spent(site: SiteServices, job: Job) -> None:
         await site.engine.budget.recover({job.definition.dataset: seen}, _is_forgotten(site, job))
 
 
+def check_remembered(site: SiteServices, job: Job) -> None:
+    """A site that began a private job anew would send other messages than those it forgot."""
+    if site.engine.budget.enforced and _is_forgotten(site, job):
+        raise Refused(f"site {site.name} has lost its past during the job; submit a new job")
+
+
 def _is_forgotten(site: SiteServices, job: Job) -> bool:
-    losses = site.state.history.losses
-    return any(loss.found_us >= job.submitted_us and not loss.dataset for loss in losses)
+    """Whether the site may have paid for the job in a past that it has lost."""
+    if job.accepted is None:  # it has the job from another site's memory
+        return True
+    found = [loss.found_us for loss in site.state.history.losses if not loss.dataset]
+    if found and (job.presumed or job.plan is None):  # a home that lost the plan lost the age too
+        return True
+    # The log's clock never goes back, so a loss may be dated far ahead of later submissions.
+    return any(job.submitted_us <= us <= site.host.now_us() for us in found)

@@ -364,6 +364,7 @@ class Participant:
         self._order(plan, cut)  # which checks the plan
         self.doing = "comparing its history with the other sites"
         await site.until(self._history.checked)
+        allowance.check_remembered(site, self._job)
         self.doing = f"waiting for the new items of dataset {cut.dataset}"
         await site.until(lambda: agreement.columns_here(site, definition) >= plan.columns)
         digest = site.rows.store.state.ledger(cut.dataset).digest_at(plan.columns)

@@ -1,0 +1,63 @@
+"""A site that is restored while it is a message ahead of the others gets nothing back, after two faults."""
+
+from farspan.failpoints import Faults, arm
+from tests.exposure.test_unfinished import all_closed, resume
+from tests.jobs.stage import SITES, on_stage
+from tests.support.site import eventually
+
+
+async def back_up(stage, site):
+    stage.script.pays, stage.script.rounds = True, 16
+    await stage.commit("first")
+    await stage.back_up(site)
+
+
+async def send_alone(stage, site):
+    """Returns what the night's first message cost the site, and the gates that hold the others."""
+    before = stage.spent(site)
+    gates = [stage.script.gate(other, "start") for other in SITES if other != site]
+    await stage.submit("night")
+    await eventually(lambda: stage.spent(site) > before and all(at.is_set() for at, _ in gates))
+    return stage.spent(site) - before, [opened for _, opened in gates]
+
+
+@on_stage()
+async def test_a_site_that_joins_again_with_other_rows_pays_for_both_first_messages(stage):
+    await back_up(stage, "b")
+    await stage.put("b", "late")
+    first, gates = await send_alone(stage, "b")
+    await stage.lose("b")
+    await resume(stage, "b")
+    for gate in gates:
+        gate.set()
+    await all_closed(stage)
+    night = stage.table("c").job("night")
+    assert stage.spent("b") >= 3 + first + night.plan.allowance.usual * night.committed - 1e-9
+
+
+@on_stage()
+async def test_a_home_whose_clocks_were_ahead_gets_nothing_back(stage):
+    await back_up(stage, "a")
+    arm(Faults(levels={"clock.offset_s": 600}))
+    first, _ = await send_alone(stage, "a")
+    await stage.stop("a")
+    arm(Faults(levels={"clock.offset_s": 0}))
+    stage.wipe("a")
+    await stage.start("a")
+    await resume(stage, "a")
+    await all_closed(stage)
+    assert stage.spent("a") >= 3 + first - 1e-9
+
+
+@on_stage()
+async def test_a_site_that_is_lost_with_the_home_gets_nothing_back(stage):
+    await back_up(stage, "b")
+    first, _ = await send_alone(stage, "b")
+    await stage.stop("b")
+    await stage.lose("a")
+    stage.wipe("b")
+    await stage.start("b")
+    for site in "ba":
+        await resume(stage, site)
+    await all_closed(stage)
+    assert stage.spent("b") >= 3 + first - 1e-9
