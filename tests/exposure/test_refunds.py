@@ -1,4 +1,4 @@
-"""A site that is restored while it is a message ahead of the others gets nothing back, after two faults."""
+"""Two faults in one job refund nothing to a site that was a message ahead of the others."""
 
 from farspan.failpoints import Faults, arm
 from tests.exposure.test_unfinished import all_closed, resume

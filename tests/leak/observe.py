@@ -250,9 +250,9 @@ def spying(function, spy):
 
 
 def awaiting(function, spy):
-    async def wrapper(*arguments):
+    async def wrapper(*arguments, **options):
         await spy(*arguments)
-        return await function(*arguments)
+        return await function(*arguments, **options)
 
     return wrapper
 

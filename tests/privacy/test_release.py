@@ -7,7 +7,9 @@ sums, so that both runs have the same public values throughout.
 import ast
 from collections import defaultdict
 from functools import cache
+from inspect import currentframe
 from pathlib import Path
+from traceback import walk_stack
 from unittest.mock import patch
 
 import numpy as np
@@ -64,7 +66,7 @@ class Run:
     """`sums` has, by site, each release's kind, `Sum` and exact integers."""
 
     def __init__(self, sites, options, first=None):
-        self.sums, self.starts = defaultdict(list), {}
+        self.sums, self.starts, self.callers = defaultdict(list), {}, set()
         release, start = Outlet.release, Outlet.open
 
         async def opening(site, job, source, *own):
@@ -72,6 +74,9 @@ class Run:
             return await start(site, job, source, *(first or self).starts[site.name])
 
         async def releasing(outlet, kind, sums, exposure, route, masked):
+            self.callers |= {
+                (frame.f_code.co_filename, line) for frame, line in walk_stack(currentframe())
+            }
             parts = range(len(route.split.owners) if route else 1)
             exact = [(await sums.part(part))() for part in parts]
             (own := self.sums[outlet.site.name]).append((kind, sums, exact))
@@ -166,6 +171,16 @@ def test_these_jobs_make_every_kind_of_release():
     assert kinds == {"fill", "moments", "caps", "gram", "variance", "masked", "residual"}
     crossed = {address.kind for run in runs for address in run.crossed}
     assert crossed == kinds | {"start", "idf", "mean", "step"}
+
+
+def test_they_reach_every_place_in_the_code_that_makes_one():
+    places = {
+        (str(path), node.lineno)
+        for path in Path(privacy.__file__).parent.glob("*.py")
+        for node in ast.walk(ast.parse(path.read_text()))
+        if isinstance(node, ast.Call) and getattr(node.func, "attr", "") in ("small", "release")
+    }
+    assert len(places) > 10 and not places.difference(*(first_run(job)[1].callers for job in JOBS))
 
 
 @pytest.mark.parametrize("job", JOBS)
