@@ -1,6 +1,6 @@
 # A trend shows late or never where noise drowns most items
 
-**Found by** the project's own records. It is still open.
+**Found by** the project's own records. It was fixed by [summing a trend's fans](private-nights.md). The rest of this entry is about the solver of release 0.4.0.
 
 **How it shows.** On 6,000 x 6,000 Zipf rows at six sites and k = 32, 180 new rows bring a trend of 2 to 8 times eigenvalue k. A cold job has 98% of it, and a night none. The night's cost does include it.
 
@@ -14,4 +14,4 @@
 So narrow passes can find it. But that loop keeps no average, and its components have about half the recall on such data. A fix would hunt within the averaging loop, and seed a column of the
 average with what it finds. It also needs the lookout's figures to be kept from night to night, which that loop does not do.
 
-**Test.** `test_a_night_finds_a_strong_trend_where_noise_drowns_most_items`, which is expected to fail.
+**Test.** `test_a_night_finds_a_strong_trend_where_noise_drowns_most_items`.

@@ -117,7 +117,8 @@ def test_a_trend_in_long_rows_on_old_items_is_priced(strength):
     matrices = [sp.vstack(each, "csr") for each in zip(usual, fans, strict=True)]
     how = {"parent": parent, "warm": True, "allowance": Allowance(0.01, 0.01)}
     found = trials.outcome("", matrices, fit(matrices, 4, ANY_COST, policy="private", **how))
-    assert set(found.faults()) <= {"overstated"} and (found.true > 0.02) == (strength > 1)
+    assert (found.true > 0.02) == (strength > 1)
+    assert found.faults() in ([], ["overstated"] * (strength > 1))  # it cannot afford a search
 
 
 @pytest.mark.parametrize(

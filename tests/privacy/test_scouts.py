@@ -12,7 +12,7 @@ from tests.privacy.test_figures import private
 from tests.privacy.test_price import generated
 from tests.privacy.test_trends import excess
 
-ITEMS, NEW, K, ROW_BOUND = 5000, 60, 4, 8
+ITEMS, NEW, K, ROW_BOUND, HIGH_BOUND = 5000, 60, 4, 8, 18
 
 
 @cache
@@ -67,3 +67,23 @@ def test_a_trend_on_items_that_the_counts_miss_stays_in_the_cost_until_it_is_fou
     (sites, _), night = with_fans(0, (1, -1)), calm()[1]
     for _ in range(3):
         assert excess(sites, night := private(sites, K, night, row_bound=ROW_BOUND)) <= 0
+
+
+@cache
+def beside_a_high_bound():
+    """Six rows at the bound have as much variance as the last component."""
+    sites = generated(15_000, 300, 12, sites=3, values="binary")
+    return sites, private(sites, K, row_bound=HIGH_BOUND)
+
+
+def excesses_with_a_crowd(count, secret):
+    (sites, night), row = beside_a_high_bound(), np.zeros(300)
+    row[np.random.default_rng(secret).choice(300, NEW, replace=False)] = 4
+    sites = [sp.vstack([x, np.tile(row, (count // 3, 1))], "csr") for x in sites]
+    for _ in range(2):
+        yield excess(sites, night := private(sites, K, night, row_bound=HIGH_BOUND, secret=secret))
+
+
+@pytest.mark.parametrize("secret", range(3, 6))
+def test_a_crowd_that_no_histogram_shows_is_not_lost_under_the_check_s_cap(secret):
+    assert max(excesses_with_a_crowd(18, secret)) <= 0

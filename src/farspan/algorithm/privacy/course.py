@@ -17,7 +17,7 @@ from farspan.algorithm.privacy.outside import Outside
 from farspan.algorithm.privacy.pace import Pace
 from farspan.algorithm.privacy.passes import Dose, Frame, flatness
 from farspan.algorithm.privacy.price import Price
-from farspan.algorithm.privacy.scouts import RISE, Watch
+from farspan.algorithm.privacy.scouts import RISE, Watch, has_sunk
 from farspan.algorithm.privacy.strips import Strips
 from farspan.arrays import Array
 from farspan.specs import (
@@ -177,10 +177,11 @@ class Course:
         found = await gram.ritz(strips, old.frame, strips.m, boost * self._usual(_RITZ))
         if not self.warm and strips.m < self.job.columns:
             old, found, items = await self._with_wide_items(old, found)
+        if is_sunk := self.warm and await has_sunk(strips, old.frame, found, self.spare):
+            found = found._replace(mix=np.eye(strips.m), values=old.frame.values)
         usual, spare = self._usual(_VARIANCES), self.spare
-        budget = variances.Budget(
-            usual, usual + _VARIANCES_SPARE[self.warm] * spare, usual + spare / 2
-        )
+        noisy = usual + (_SPARE if is_sunk else _VARIANCES_SPARE[self.warm]) * spare
+        budget = variances.Budget(usual, noisy, usual + spare / 2, is_sunk)
         found, self.variances = await variances.measured(strips, old.frame, found, budget)
         new = old.turned(strips, found.mix, self.variances.values)
 

@@ -12,8 +12,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from farspan.algorithm.privacy import bounded, estimate, gram, lookout, passes, shrink
+from farspan.algorithm.privacy import bounded, estimate, gram, lookout, passes, shrink, variances
 from farspan.algorithm.privacy.estimate import Estimate, Step
+from farspan.algorithm.privacy.gram import Ritz
 from farspan.algorithm.privacy.histograms import histograms
 from farspan.algorithm.privacy.lookout import MOST_TRENDS, PROBES, Probes, Sight, Trend, ranked
 from farspan.algorithm.privacy.passes import Dose, Frame
@@ -25,12 +26,15 @@ from farspan.specs import Lookout
 RISE = 0.1  # of the weakest component: a rise that a night should see, and search for
 _STEP_SHARE = 0.05  # of a job's spare exposure, for each step of a search. It has up to 15.
 _MOST_STEP = 0.025
+_QUIET_STEPS = 0.8  # the most for a look before anything is seen
+_PLAIN = 1.5  # times the least that shows: a trend that a look seldom misses
 _FIRST_STEPS = 2  # for a first job's last look, which its nights rest on
 _FANS_STEPS = 2  # for the first pass
 _MOST_FANS_STEPS = 6  # the same, if there are few fans
 _LAST_STEPS = 2  # for the last pass, whose noise stays in the result
 _CAPS = 0.15  # of a pass's exposure, for histograms that show a few dozen fans
 _FEW = 50  # fans, which those may miss
+_FEWEST = 20  # fans, which any histogram misses
 _BIAS = 3.0  # as `passes.BIAS`. A trend in a few long rows needs a high cap.
 _LEAST_VALUE = 0.1  # of the weakest component: the least that a scout's step is divided by
 _MOST_PASSES = 5
@@ -42,6 +46,7 @@ _CLEAR = 8  # the same: fans whose sum needs no more exposure
 _HEARD = 0.25  # of the square that the look expects of the fans' sum
 _SCRAMBLING = 0.5  # of a value: the noise from which a merge would mix the scouts in at random
 _STAYING = 1 / 3  # of a rise: what a search that has failed leaves outside
+_FALLEN = 0.7  # of a component's value: what a check may leave of it unquestioned
 _CLIMBING = 1.08  # times its last value: a scout that another pass would improve
 _BLURRED = 0.8  # of the weakest component: a blur that may hide a trend
 
@@ -69,8 +74,9 @@ class Watch:
         if strips.m == strips.job.columns:
             return found
         step, able = min(_STEP_SHARE * spare, _MOST_STEP), strips.job.settings.rounds is None
-        if not close:
-            await self._look(found, usual)
+        if not close:  # where a few rows at the bound can make a component, that takes more
+            needed = lookout.exposure_to_see(strips, self._weakest(found) / _PLAIN)
+            await self._look(found, max(usual, min(needed, _QUIET_STEPS * step)))
         if close or (usual < step and self._notable(found)):
             await self._look(found, max(usual, step))
         for _ in range(_MOST_SEARCHES if able and step else 0):
@@ -113,7 +119,9 @@ class Watch:
             sought = [own for own, heard in each_heard if heard < _HEARD * own.rows * own.rise]
         before, seen = found, self.sight
         if strong or scouts:
-            found = await _merged(strips, found, strong + scouts, step)
+            tops = any(each.values[0] > self._weakest(found) for each in strong)
+            unseen = tops and any(each.rows < _FEWEST for each in notable) and bool(self.kept)
+            found = await _merged(strips, found, strong + scouts, step, capped=not unseen)
             await self._look(found, step if self.kept else _FIRST_STEPS * step)
         trends = self.sight.trends if self.kept else []
         # A trend's items may have no lines yet. Cut in two, it would look weak on both sides.
@@ -149,6 +157,21 @@ class Watch:
             if max(each.most - weakest, each.rise - RISE * weakest if self.kept else 0)
             > self._worth * whole
         ]
+
+
+async def has_sunk(strips: Strips, frame: Frame, found: Ritz, spare: float) -> bool:
+    """Whether one of the frame's components was `found` weak only because of the cap.
+
+    A trend may live in fewer rows than a histogram shows, so a steep fall is measured again.
+    """
+    expected, most = frame.values @ np.square(found.mix), _FEW * strips.shape.longest**2
+    fallen = (found.values < _FALLEN * expected) & (expected < found.values + most)
+    fallen &= expected > frame.values[strips.k - 1]
+    if not fallen.any() or not (step := min(_STEP_SHARE * spare, _MOST_STEP)):
+        return bool(fallen.any())
+    scores = mixed(frame.scores, frame.mix @ found.mix[:, fallen])
+    seen, deviation = await variances.squares(strips, scores, step)
+    return bool((seen + deviation > (expected + found.values)[fallen] / 2).any())
 
 
 class _Scouts(NamedTuple):

@@ -43,6 +43,7 @@ class Budget(NamedTuple):
     usual: float
     noisy: float  # if the usual one leaves much noise
     most: float  # of all tries together
+    has_crowd: bool = False  # whether rows are known to lie beyond all that a histogram shows
 
 
 class Variances(NamedTuple):
@@ -118,6 +119,7 @@ async def _tries(strips: Strips, frame: Frame, centre: Array, budget: Budget) ->
     outlet, headroom, shift = strips.outlet, _HEADROOM, np.zeros(len(centre))
     end, tries = outlet.planned + budget.most, list[_Sums]()
     components = np.flatnonzero(frame.mix[:, : strips.k].any(axis=0))
+    headroom *= _RAISE if budget.has_crowd else 1
     for _ in range(_MOST_TRIES):
         most = min(budget.noisy, _ONE_TRY * (end - outlet.planned))
         exposures = min(budget.usual, most), most
