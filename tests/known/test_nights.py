@@ -1,16 +1,21 @@
 """Known issues of private nights. The README lists each."""
 
-from tests.known.test_answers import known
+from functools import partial
+
+import pytest
+
 from tests.privacy import test_scouts as scouts
 from tests.privacy.test_figures import private
 
+known = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
-@known("a night's look sees a crowd from about 12 rows, and its cost assumes one of 4")
+
+@known(reason="a night's look sees a crowd from about 12 rows, and its cost assumes one of 4")
 def test_a_night_prices_nine_new_rows_at_the_bound():
     assert max(scouts.excesses_with_a_crowd(9, 0)) <= 0
 
 
-@known("a night's counts miss the trend's new items, so they have no lines")
+@known(reason="a night's counts miss the trend's new items, so they have no lines")
 def test_a_night_finds_a_trend_on_items_that_its_counts_miss():
     sites, trend = scouts.with_fans(0, (1, -1))
     night = private(sites, scouts.K, scouts.calm()[1], row_bound=scouts.ROW_BOUND)
