@@ -33,7 +33,7 @@ _FANS_STEPS = 2  # for the first pass
 _MOST_FANS_STEPS = 6  # the same, if there are few fans
 _LAST_STEPS = 2  # for the last pass, whose noise stays in the result
 _CAPS = 0.15  # of a pass's exposure, for histograms that show a few dozen fans
-_FEW = 50  # fans, which those may miss
+_FEW = 50  # fans, which those may miss at the most exposure
 _FEWEST = 20  # fans, which any histogram misses
 _BIAS = 3.0  # as `passes.BIAS`. A trend in a few long rows needs a high cap.
 _LEAST_VALUE = 0.1  # of the weakest component: the least that a scout's step is divided by
@@ -111,12 +111,17 @@ class Watch:
         plain = _Scouts(fans, np.full(fans.width, found.frame.values[-1]))
         scouts, strong = [plain] if self.kept and sought else [], []
         if blurred or any(each.most > found.frame.values[-1] for each in sought):
-            few = [each.rise / each.rows for each in notable if each.rows < _FEW]
+            hidden = _FEW * math.sqrt(_MOST_STEP / step)
+            few = [each.rise / each.rows for each in notable if each.rows < hidden]
             strong = await _refined(strips, fans, found.frame, max(few, default=0), step)
         if not strong:  # so a trend whose fans were heard is under the spares
             squares = await strips.sum(lambda _, w: np.square(w, dtype="f8").sum(axis=0), fans)
             each_heard = zip(sought, squares * strips.shape.long**2, strict=False)
-            sought = [own for own, heard in each_heard if heard < _HEARD * own.rows * own.rise]
+            sought = [
+                own
+                for own, heard in each_heard
+                if heard < _HEARD * own.rows * own.rise or own.least > found.frame.values[-1]
+            ]
         before, seen = found, self.sight
         if strong or scouts:
             tops = any(each.values[0] > self._weakest(found) for each in strong)
@@ -128,7 +133,9 @@ class Watch:
         for old, new in itertools.product(sought, trends):
             stays = new.is_among([old]) and new.rise > _STAYING * old.rise
             if stays and old.rise > before.frame.values[-1]:
-                self.sight = seen._replace(blurred=0)
+                worst = old._replace(most=max(old.most, new.most))
+                left = [worst if each is old else each for each in seen.trends]
+                self.sight = seen._replace(trends=left, blurred=0)
                 return before
         # Any other rise that scouts can hear may be a spare that they have displaced.
         left = [
@@ -326,7 +333,7 @@ async def _merged(
     found = await gram.ritz(strips, both, m, exposure, capped)
     blur = 2 * found.noise * math.sqrt(len(found.values))  # the noise's largest eigenvalue
     best = found.values[np.square(found.mix[m:]).sum(axis=0) > 0.5].max(initial=0)
-    if blur > _SCRAMBLING and best < (2 + blur) * a.values[strips.k - 1]:
+    if capped and blur > _SCRAMBLING and best < (2 + blur) * a.values[strips.k - 1]:
         b.drop()
         return old
     values = estimate.floored(strips, found.values[:m], strips.k)
