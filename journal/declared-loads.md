@@ -89,7 +89,10 @@ The checkpoint was expected to be the problem, and was not. Two other things wer
   50,000 files. The pause between passes now grows with the number of files, and that run's successor still had 146 there.
 - **Counting an erasure's keys.** After the commit, an erasure of ten keys took 7.6 s and did not give the count of ten, as the count has 4 s. It had prepared
   a read of every file between the first key and the last. It now picks the files over its keys first, which took 0.27 CPU seconds on a table with 250,000
-  files, of which one was real. The whole run was not repeated after that, and its commit is from before the holders were asked.
+  files, of which one was real.
+
+A second run, on 8391cb7 with the data on a disk and eight senders, passed every check. It staged 85 to 97 batches a second throughout, on an equally busy machine.
+Starting again took 5.1 s, and beginning again 0.12 s. The commit, which by then asked the holders for their files, took 9.9 s, and the erasure 0.31 s.
 
 ## Checks
 
