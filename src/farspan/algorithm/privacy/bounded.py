@@ -11,7 +11,6 @@ from functools import partial
 from typing import NamedTuple
 
 import numpy as np
-import scipy.sparse as sp
 
 from farspan.algorithm import moments
 from farspan.algorithm.layout import Layout
@@ -346,6 +345,8 @@ class Lines:
             return await site.compute(beyond, *inputs)
 
         def lines(strip: int, shards: list[Arrays]) -> Arrays:
+            import scipy.sparse as sp  # a node starts faster without it
+
             span, sums = layout.span(strip), np.zeros((layout.items(strip), scores.width), np.int64)
             for items, row, cut, z in shards:
                 own = slice(*np.searchsorted(items, [span.start, span.stop]))
