@@ -122,5 +122,5 @@ def test_a_night_finds_a_strong_trend_where_noise_drowns_most_items():
     parent = private(sites, 32)
     size = np.sqrt(4 * parent.solution.explained_variance[-1] * 6000 / 180)
     fans = sp.csr_array(np.outer([size, -size] * 15, trend))
-    night = private([sp.vstack([x, fans], "csr") for x in sites], 32, parent)
-    assert np.square(night.components @ trend).sum() > 0.5
+    night = private(sites := [sp.vstack([x, fans], "csr") for x in sites], 32, parent)
+    assert np.square(night.components @ trend).sum() > 0.5 and excess(sites, night) <= 0

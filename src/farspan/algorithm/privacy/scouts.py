@@ -123,8 +123,8 @@ class Watch:
                 if heard < _HEARD * own.rows * own.rise or own.least > found.frame.values[-1]
             ]
         before, seen = found, self.sight
+        tops = any(each.values[0] > self._weakest(found) for each in strong)
         if strong or scouts:
-            tops = any(each.values[0] > self._weakest(found) for each in strong)
             unseen = tops and any(each.rows < _FEWEST for each in notable) and bool(self.kept)
             found = await _merged(strips, found, strong + scouts, step, capped=not unseen)
             await self._look(found, step if self.kept else _FIRST_STEPS * step)
@@ -133,6 +133,10 @@ class Watch:
         for old, new in itertools.product(sought, trends):
             stays = new.is_among([old]) and new.rise > _STAYING * old.rise
             if stays and old.rise > before.frame.values[-1]:
+                if tops:  # so the rest would add to a component
+                    rest = new._replace(most=max(new.most, self._weakest(found) + new.rise))
+                    self.sight = self.sight._replace(trends=[rest], blurred=0)
+                    return found
                 worst = old._replace(most=max(old.most, new.most))
                 left = [worst if each is old else each for each in seen.trends]
                 self.sight = seen._replace(trends=left, blurred=0)
