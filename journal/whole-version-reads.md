@@ -1,0 +1,46 @@
+# The cost of reading a whole version
+
+## The problem
+
+A full-size version is 6.4 GB, so 300 readers move 1.9 TB a night. At 5 CPU ms a MB, that is nearly 3 CPU hours.
+The goal was a fifth of the cost at 23cf76c, while a node dies, with every byte still checked.
+
+## Measurements
+
+`benchmarks/whole_reads.py` starts all readers at once at a site of three nodes, and kills the leader a third of the way through.
+All figures are CPU ms for each MB, on an AMD EPYC that other work overloaded, with Python 3.11 and OpenSSL 3.0. No reader got a wrong result.
+
+| run | at the nodes | at the readers |
+| --- | --- | --- |
+| 23cf76c, 300 readers of 80 MB in four processes | 3.31 | 4.86 |
+| 23cf76c, 40 readers | 3.67 | 5.39 |
+| 83d0319, 40, 100 and 300 readers | 3.77, 3.94 and 4.43 | 5.27, 5.93 and 7.78 |
+| 83d0319, 12 readers of 161 MB, each in its own process | 3.70 | 4.09 |
+| TLS alone, on a blocking socket | 1.00 | 0.88 |
+| TLS alone, over buffers, with a system call for each 256 KiB | 0.68 to 0.86 | 0.73 to 0.90 |
+
+The first wrong guess was that the nodes bear most of the cost. The second was that fewer system calls would halve the cost of TLS: at the reader they gain nothing.
+
+| one operation, timed alone | cost |
+| --- | --- |
+| SHA-256, which the node and the reader each run on every block | 0.62 |
+| AES-256-GCM in Python's OpenSSL, which is part of TLS above | 0.35 |
+| touching fresh pages | 0.68 |
+| CRC-32 | 0.21 |
+| reading a cached block of 13 MiB whole, or in pieces of 256 KiB into one buffer | 0.14, or 0.05 |
+| GMAC, from the `cryptography` package | 0.04 to 0.06 |
+
+So a fifth of 23cf76c is 0.66 to 0.73 at the nodes, which is what TLS costs with no file, no check and no HTTP.
+At the readers it is 0.97 to 1.08, and TLS with the digest takes 1.35 or more.
+
+## What could be saved
+
+None of this is built. The gains are estimates from the table above.
+
+| where | change | estimate |
+| --- | --- | --- |
+| node | Check a block's SHA-256 once, and keep a GMAC of each piece for later reads. Released readers do not ask again after a wrong digest, so the node must still check. | 0.55 |
+| node | Send cached files piece by piece, not through a buffer of the whole block. | up to 0.8 |
+| node | Copy a block that whole reads keep fetching from a neighbour, as lookups do. A third of the reads go through one at three nodes, and nearly all at 64. | unknown |
+| reader | Decrypt all records that have arrived in one loop. Now each 16 KiB passes through `http.client`'s buffered file, and threads trade the interpreter lock each time. | up to 2 |
+| reader | Receive into memory that is reused. | up to 0.7 |
