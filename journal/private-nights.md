@@ -21,7 +21,7 @@ The scouts had two faults. A start on the probes has only 60 / D of a trend, for
 | The fans' pass gets up to three times the exposure if they are few | It can hear 8 fans, for 13. A night that saw 10 and could not search had reported 3.9% for 0.4%. |
 | No test of whether a dense direction would be heard | A night on 6,000 x 6,000 rows finds a trend of four times eigenvalue k. |
 | Further passes keep the order of the directions | Their caps had sunk a trend that was just found. With the residual's shrinking, 1.75% missed became 0.54%. |
-| A search that leaves a third of a strong rise outside is undone, and the rise is priced | A trend on items without lines had been missed by 15% at a cost of 0.4%. |
+| A search that leaves a third of a strong rise outside is undone unless it found a component, and the rise is priced | A trend on items without lines had been missed by 15% at a cost of 0.4%. |
 | A night counts again if many items without a mass seem to have rows | Over 90% of a trend in 90 rows on new items is found, for 0 to 60%. |
 | A component whose value falls steeply in the check is measured again without a cap | With 15 or 18 new rows at the bound, nights had missed 14% or more, and reported under 3%. They now report 2.5 to 11%, and one of six still fell short, by 0.7 points. |
 

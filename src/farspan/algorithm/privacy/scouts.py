@@ -114,41 +114,28 @@ class Watch:
             hidden = _FEW * math.sqrt(_MOST_STEP / step)
             few = [each.rise / each.rows for each in notable if each.rows < hidden]
             strong = await _refined(strips, fans, found.frame, max(few, default=0), step)
-        if not strong:  # so a trend whose fans were heard is under the spares
-            squares = await strips.sum(lambda _, w: np.square(w, dtype="f8").sum(axis=0), fans)
-            each_heard = zip(sought, squares * strips.shape.long**2, strict=False)
-            sought = [
-                own
-                for own, heard in each_heard
-                if heard < _HEARD * own.rows * own.rise or own.least > found.frame.values[-1]
-            ]
+        if not strong:
+            sought = await _unexplained(strips, sought, fans, found.frame.values[-1])
         before, seen = found, self.sight
         tops = any(each.values[0] > self._weakest(found) for each in strong)
         if strong or scouts:
             unseen = tops and any(each.rows < _FEWEST for each in notable) and bool(self.kept)
             found = await _merged(strips, found, strong + scouts, step, capped=not unseen)
             await self._look(found, step if self.kept else _FIRST_STEPS * step)
-        trends = self.sight.trends if self.kept else []
-        # A trend's items may have no lines yet. Cut in two, it would look weak on both sides.
-        for old, new in itertools.product(sought, trends):
-            stays = new.is_among([old]) and new.rise > _STAYING * old.rise
-            if stays and old.rise > before.frame.values[-1]:
-                if tops:  # so the rest would add to a component
-                    rest = new._replace(most=max(new.most, self._weakest(found) + new.rise))
-                    self.sight = self.sight._replace(trends=[rest], blurred=0)
-                    return found
-                worst = old._replace(most=max(old.most, new.most))
-                left = [worst if each is old else each for each in seen.trends]
-                self.sight = seen._replace(trends=left, blurred=0)
-                return before
-        # Any other rise that scouts can hear may be a spare that they have displaced.
-        left = [
-            each
-            for each in trends
-            if (each.least if _is_audible(each, step) else each.most) > self._weakest(found)
-        ]
+
+        trends, weakest = self.sight.trends if self.kept else [], self._weakest(found)
+        if not (staying := _staying(sought, trends, before.frame.values[-1])):
+            # A rise that scouts can hear may now be a spare that they have displaced.
+            left = [a for a in trends if (a.least if _is_audible(a, step) else a.most) > weakest]
+            self.kept = self.kept if left else self.sight.now
+        elif tops:  # so the rest of the trend would add to a component
+            _, rest = staying
+            left = [rest._replace(most=max(rest.most, weakest + rest.rise))]
+        else:  # cut in two, the trend would look weak on both sides
+            (whole, rest), found, self.sight = staying, before, seen
+            worst = whole._replace(most=max(whole.most, rest.most))
+            left = [worst if each is whole else each for each in seen.trends]
         self.sight = self.sight._replace(trends=left, blurred=0)
-        self.kept = self.kept if left else self.sight.now
         return found
 
     async def _look(self, found: Estimate, exposure: float) -> None:
@@ -190,6 +177,31 @@ class _Scouts(NamedTuple):
 
     w: Block
     values: Array
+
+
+async def _unexplained(
+    strips: Strips, sought: list[Trend], fans: Block, last_spare: float
+) -> list[Trend]:
+    """After a search that found nothing strong. A trend whose fans it has heard is weak."""
+    squares = await strips.sum(lambda _, w: np.square(w, dtype="f8").sum(axis=0), fans)
+    return [
+        trend
+        for trend, heard in zip(sought, squares * strips.shape.long**2, strict=False)
+        if heard < _HEARD * trend.rows * trend.rise or trend.least > last_spare
+    ]
+
+
+def _staying(
+    sought: list[Trend], trends: list[Trend], last_spare: float
+) -> tuple[Trend, Trend] | None:
+    """A strong trend that is still outside after its search, and its rest there.
+
+    That happens if its items have no lines yet.
+    """
+    for whole, rest in itertools.product(sought, trends):
+        if rest.is_among([whole]) and rest.rise > _STAYING * whole.rise and whole.rise > last_spare:
+            return whole, rest
+    return None
 
 
 def _is_audible(trend: Trend, step: float) -> bool:
