@@ -189,7 +189,13 @@ def test_a_dear_job_is_refused_and_the_way_on_repeats_its_bits(files, matrices, 
     out, private = tmp_path / "out", ["--policy", "private", *files]
     done = farspan("fit", "-k", 5, "--out", out, *private)
     assert done.returncode == 3 and not out.exists() and "--policy open" in done.stderr
-    figure, enough = re.search(r"about (\S+)% .* --max-privacy-cost (\S+)", done.stderr).groups()
+    least, most = map(float, re.search(r"about (\S+)% to (\S+)% of", done.stderr).groups())
+
+    # A limit within the forecast's range lets the job go on to measure its cost.
+    done = farspan("fit", "-k", 5, "--out", out, "--max-privacy-cost", least / 100 + 1e-4, *private)
+    assert done.returncode == 3 and not out.exists() and "--policy open" in done.stderr
+    figure, enough = re.search(r"about (\S+)% of .* --max-privacy-cost (\S+)", done.stderr).groups()
+    assert least < float(figure) < most
 
     accepted = fit(out, "--max-privacy-cost", enough, *private)
     cost = json.loads((out / "manifest.json").read_text())["quality"]["privacy_cost"]

@@ -13,6 +13,8 @@ UNDERSTATED = {
     "a flat spectrum of ones": 392,
     "a third of the columns are components": 264,
     "heavy users' items just top the components": 757,
+    "copied rows make a missing component": 1085,
+    "a cap cuts the variance of a wide item": 1010,
 }
 
 

@@ -33,6 +33,7 @@ ENOUGH = 0.015  # for each of those in a night
 _FORECAST, _SEARCH, _LEAST_LEFT = 0.01, 0.04, 0.1  # the same; the last is for the passes
 _SPARE = 0.3  # of the spare exposure, for further passes
 _WIDE = 0.005, 0
+_CROWDS = 0.01, 0
 _CHECK_SPARE = 0.9, 0.2  # the same, for a check that its noise leaves in doubt
 _MOST_CHECK = 0.35
 _DOUBT = 3e-4, 8e-4  # about the cost, for which a check spends more
@@ -70,7 +71,7 @@ class Course:
         self.watch = Watch(strips, self.probes, parent.lookout if parent else None, worth)
         if parent and parent.loud and self.before > _LOUD:
             strips.loud, strips.m = True, strips.k + len(parent.spare_variances or [])
-        self.reserve = sum(map(self._usual, [_LOOK, _RITZ, _VARIANCES, _WIDE, _PRICE]))
+        self.reserve = sum(map(self._usual, [_LOOK, _RITZ, _VARIANCES, _WIDE, _CROWDS, _PRICE]))
 
     @property
     def rounds(self) -> list[float]:
@@ -171,23 +172,28 @@ class Course:
 
     async def checked(self, old: Estimate, boost: float = 1) -> tuple[Estimate, Price]:
         """With the best directions first. `boost` is a factor on the usual exposure."""
-        strips, outlet, items = self.strips, self.outlet, np.zeros(0)
+        strips, outlet, items, crowds = self.strips, self.outlet, np.zeros(0), np.zeros(0)
         strips.source.begin("price")
         is_quiet = outlet.planned < outlet.usual + _QUIET
         found = await gram.ritz(strips, old.frame, strips.m, boost * self._usual(_RITZ))
         if not self.warm and strips.m < self.job.columns:
             old, found, items = await self._with_wide_items(old, found)
+            crowds = await wide.crowds(strips, self.probes, old.frame, self._usual(_CROWDS))
+        has_wide = not self.warm and found.cap >= old.frame.largest(strips)
         if is_sunk := self.warm and await has_sunk(strips, old.frame, found, self.spare):
             found = found._replace(mix=np.eye(strips.m), values=old.frame.values)
         usual, spare = self._usual(_VARIANCES), self.spare
         noisy = usual + (_SPARE if is_sunk else _VARIANCES_SPARE[self.warm]) * spare
-        budget = variances.Budget(usual, noisy, usual + spare / 2, is_sunk)
+        budget = variances.Budget(usual, noisy, usual + spare / 2, is_sunk or has_wide)
         found, self.variances = await variances.measured(strips, old.frame, found, budget)
         new = old.turned(strips, found.mix, self.variances.values)
 
         sight = self.watch.sight if strips.m < self.job.columns else None
         outside = Outside.of(strips, self.variances.trace - new.frame.values.sum(), sight)
-        centre, rivals = found.centre @ found.mix, [self.watch.hidden, items]
+        centre = found.centre @ found.mix
+        rivals = [self.watch.hidden, items, crowds + outside.level]
+        if has_wide:  # the variances' caps may have cut a spare
+            rivals.append(found.values[strips.k :])
         known = price.Found(new.frame, self.variances.deviations, centre, outside, rivals)
         exposure = boost * self._usual(_PRICE)
         spare = _CHECK_SPARE[self.warm] * (0.999 * outlet.most - outlet.planned - exposure)

@@ -51,15 +51,15 @@ class Outside(NamedTuple):
         level = max(chance, least / (max(total, math.sqrt(least)) or 1))
         return Outside(float(total), float(level), float(largest), float(cubes - level * squares))
 
-    def lifted(self, values: Array, residuals: Array, weakest: float) -> Array:
+    def lifted(self, values: Array, residuals: Array, weakest: float, unsure: float) -> Array:
         """The exact eigenvalues that components with those values and residuals stand for.
 
         The variance along a residual is taken to be spread in a semicircle about the level. That
         ends above the frame's `weakest` value, by more on a flat spectrum, where noise mixes
-        strong directions with weak ones for little residual.
+        strong directions with weak ones for little residual. It may be `unsure` higher still.
         """
         usual = float(np.quantile(residuals[len(values) // 2 :], 0.5, method="lower"))
-        shared = weakest + _EDGE * usual * self.flatness(weakest)
+        shared = weakest + min(_EDGE * usual * self.flatness(weakest) + unsure, _EDGE * usual)
         edge = np.maximum(shared, self.level + _EDGE * residuals.clip(usual))
         low = np.maximum(values, edge)
         high = low + math.sqrt(2) * residuals

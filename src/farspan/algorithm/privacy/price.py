@@ -26,6 +26,8 @@ _LEAST_GAP = 0.1  # of a value, to the variance along its residual, before that 
 _DOUBT = 2  # deviations that are added to the cost, as understating is the worse fault
 _PRECISION = 0.2  # of the cost: what noise may add to it before the release is made again
 _DRIFT = 0.3  # of its cost: the deviation of what a night adds
+_MODEL_ERROR = 1.15  # a margin on the residuals' squares, for the model of the spectrum outside
+_UNSURE = 1.5  # large values, by which an item outside may top the weakest spare unnoticed
 _UNSEEN = 4  # rows at the bound: a crowd that the noise of any look may hide
 _MOST_NOISE = 0.25  # on the probes, over a residual's square, for that to be reported
 _LEAST_KEPT = 0.99  # of the variance under the cap, for the same
@@ -205,7 +207,9 @@ def _cost(strips: Strips, found: Found, loss: _Loss, deviations: float) -> float
     # The residuals take up the doubt, so that the model of the spectrum sees that case.
     squares = loss.squares.clip(0) if loss.slopes @ loss.squares > 0 else np.ones(len(values))
     squares = squares * linear / (loss.slopes @ squares or 1)
-    lifted = outside.lifted(values, np.sqrt(squares), np.r_[values, spares[spares > 0]].min())
+    weakest = np.r_[values, spares[spares > 0]].min()
+    unsure = _UNSURE * float(np.square(strips.survey.value_bound * strips.scale))
+    lifted = outside.lifted(values, np.sqrt(_MODEL_ERROR * squares), weakest, unsure)
     unseen = np.square([strips.shape.longest]) * (1 if len(strips.items.full) else _UNSEEN)
     rivals = outside.rivals(values), outside.instead_of_zeros(values), *found.rivals, unseen
     missed = (lifted - values).sum() + max(gain(lifted, each) for each in rivals)

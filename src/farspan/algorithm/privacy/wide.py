@@ -1,4 +1,4 @@
-"""Finds the items whose variance lies in a few large values, which the cap of every pass hides.
+"""Finds what the cap of every pass hides: items of a few large values, and crowds of broad rows.
 
 The rows' Gram matrix on the probes holds a blurred figure for each item's sum of squares. That
 names a few suspects, and one small release measures them without a cap.
@@ -9,15 +9,18 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.algorithm.privacy import estimate, variances
-from farspan.algorithm.privacy.lookout import Probes
+from farspan.algorithm.privacy.lookout import PROBES, Probes
 from farspan.algorithm.privacy.passes import Frame
 from farspan.algorithm.privacy.strips import Strips
 from farspan.arrays import Array
-from farspan.dataflow.blocks import combine
+from farspan.dataflow.blocks import combine, mapped
 
 _SUSPECTS = 32
 _LEAST_OUTSIDE = 0.3  # of an item's direction. Dividing by less would magnify the blur too much.
 _MOST_MU_SQUARED = 2  # of their squares, in which a row of one large value would show its item
+_BROAD = 3  # times a usual row's entries
+_PROBED_LENGTH = 1.15  # the most that the probes are likely to show of a row, over its length
+_STANDING = 1.5  # times the farthest that chance has taken an eigenvalue the other way
 _SURE = 2.5  # deviations
 
 
@@ -66,3 +69,20 @@ async def suspects(
     values, deviation = await variances.squares(strips, own.z, exposure)
     values = values * own.mix.any(axis=0)
     return Suspects(own._replace(values=values), values - _SURE * deviation)
+
+
+async def crowds(strips: Strips, probes: Probes, frame: Frame, exposure: float) -> Array:
+    """About the most that rows of very many items add to some directions outside.
+
+    Copies of such a row count for little in a pass. Without all other rows' blur, they stand out.
+    """
+    least = _BROAD * strips.outlet.entries / strips.n
+
+    def broad(_: int, scores: Array, sizes: Array) -> Array:
+        return np.asarray(scores * (np.square(sizes[:, :1]) > least * np.square(sizes[:, 1:2])))
+
+    scores = mapped(PROBES, broad, await probes.outside(frame), strips.lines.sizes)
+    gram, _ = await probes.gram(scores, _PROBED_LENGTH * strips.shape.longest, exposure)
+    values = np.linalg.eigvalsh(gram)
+    values -= np.median(values)
+    return np.asarray(np.square(_PROBED_LENGTH) * values[values > -_STANDING * values[0]])
