@@ -23,9 +23,28 @@ error. So parts are copied in beside a file that makes readers fail, since most 
 
 ## Precision and cost
 
-Scores must equal `transform` to 1e-4 of a deviation. The jobs' int8 and int16 loadings are too coarse for that, so the product is in float32, and in float64
-if a row's length is over 64 times the least deviation. On rows at 1% fill and k = 200, one core took 3.4 to 4.3 s for 1e9 entries in int8, 8.7 to 11.4 in
-int16, and 12.9 to 16.4 in float32. Three int8 digits would so cost about as much as float32, and were not built.
+Scores must equal `transform` to 1e-4 of a deviation. The jobs' int8 and int16 loadings are too coarse for that. On rows at 1% fill and k = 200, the jobs'
+kernels took 3.4 to 4.3 s for 1e9 entries in int8, 8.7 to 11.4 in int16, and 12.9 to 16.4 in float32. Three int8 digits would so cost about as much as float32.
+
+Release 0.5.0 used those kernels in float32, and in float64 if the version's typical row was over 64 times as long as the least deviation. **That was wrong,**
+since the error follows each row. Among rows of about 20 items, one of 3,000 was off by 2.9e-4 of a deviation. Under `private`, which scales long rows down
+and so keeps them out of the variances, a row with four values of 86,400 was off by 4.4e-3. Sums in float64 gave `transform`'s own float32 digits, for all 18
+weightings under both policies. But a plain float64 loop took the nodes from 31 to 99 CPU seconds for 1e9 entries. One limit stays: the column is float32,
+which cannot hold a score of over about 1,700 deviations to 1e-4 of one.
+
+**The floor.** An entry reads 13 cache lines of float32 loadings at k = 200. In small C loops on one busy Zen 5 core, a random row took 0.39 ns a line from
+the L2 cache, 0.87 from L3 and 2.9 from main memory. That is 5.1, 11 and 38 s for 1e9 entries. Pieces of two lines, as the jobs' kernels take, cost 0.59 ns a
+line from L2. The same loads in the pattern of 3,900 of the benchmark's rows, with each run's sums read and written, gave these seconds:
+
+| items in a slab; without / with a prefetch of the next | 2 lines at a time | 4 | 7 | all 13 |
+| --- | --- | --- | --- | --- |
+| 512 | 18.0 / 14.3 | 8.6 / 7.3 | 7.2 / 6.1 | 6.7 / 6.0 |
+| 1,024 | 11.7 / 8.0 | 7.8 / 5.4 | 6.4 / 5.3 | 5.8 / 5.4 |
+| 2,048 | 8.5 / 5.9 | 6.7 / 6.6 | 6.5 / 5.0 | 7.2 / 6.4 |
+| 4,096 | 10.4 / 5.7 | 6.9 / 5.8 | 6.5 / 6.3 | 6.9 / 6.9 |
+| 16,384 | 10.6 / 10.0 | 8.8 / 9.4 | 8.6 / 8.7 | 10.0 / 11.2 |
+
+So whole rows of loadings, in slabs of about 1,024 items, are as good as any panel, and need neither a copy of the loadings nor a layout of the rows.
 
 Readers have no compiler, and nodes do not load scipy, so they cannot share the product. They share all that surrounds it, in `scores/formulas.py`.
 
@@ -48,3 +67,6 @@ a run costs up to rows x items x k. At millions of such items, an index would be
 
 A lookup runs on the disk's threads, so that it does not queue behind a job's arithmetic. A profile showed no hot spot, but eleven hand-offs between threads.
 With a whole version, its arithmetic now takes one of them.
+
+At a load of 43 on 32 cores, a lookup cost the three nodes 10 ms of CPU and 56 context switches, with 6 ms of waiting for a core. The arithmetic was 4% of
+the samples that held the GIL. The rest was two quorum reads, the reads of pages from other nodes, and hand-offs.
