@@ -1,6 +1,6 @@
 """How well the anomaly tells made-up bots from honest rows, when the job has seen both.
 
-python -m benchmarks.anomaly [ROWS.npz | tastes | zipf | equal] [--k 64] [--policy open]
+python -m benchmarks.anomaly [ROWS.npz | tastes | zipf | equal | faint] [--k 64] [--policy open]
 
 Each kind of bot is a quarter of a percent of the rows. `fraud_score` is shown beside it.
 """
@@ -22,6 +22,7 @@ GENERATED = {
     "tastes": lambda: users(60_000, 10_000, tastes=20),
     "zipf": lambda: matrix(Recipe(60_000, 50_000, 100, sites=1), 0),
     "equal": lambda: matrix(Recipe(60_000, 5000, 50, "equal", sites=1, tastes=40), 0),
+    "faint": lambda: matrix(Recipe(30_000, 3000, 80, "equal", sites=1, seed=43, tastes=24), 0),
 }
 
 

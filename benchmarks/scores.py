@@ -153,7 +153,9 @@ def vectors(options):
                     f"{nodes_s:.1f}, client {client_s:.1f}; a node's peak {peak_bytes / 1e6:.0f} MB"
                 )
                 if runs > 1:
-                    print("  ", asyncio.run(baseline(bench.recipe, model.components_.T)))
+                    steps = asyncio.run(baseline(bench.recipe, model.components_.T))
+                    job_s = steps["read"] + steps["lay out"] + steps["int8"]
+                    print(f"  {(nodes_s + client_s) / job_s:.2f} times a job's {steps}")
 
 
 def picks(options):
