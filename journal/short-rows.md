@@ -1,38 +1,88 @@
-# Short rows in the lines
+# Single rows in the lines of rare items
 
-**Problem.** The goal was that `tests/leak` rebuilds over half of no solo row in 100 draws at the default limit, on both real sets. Release 0.2.0 had given away 6 of a row's 9 items.
-The one release bounds what a row adds to a line, but that bound is the old cap, so it does not close this leak by itself. **The goal is not met.**
+**Problem.** The goal is that `tests/leak` rebuilds over half of no solo row in 100 draws at the default limit, on both real sets. Release 0.2.0 gave away 6 of a row's 9 items.
+In 0.5.0, 3 of 24 draws on CiteULike-a had a hit, and someone who knew 3 items of a planted row of 9 named 42% of the rest, for 20% by chance.
+
+**Decision.** In every job, an item of under 6 rows has no line. A row's part of the lines of items of under 64 rows has a breadth of n² / 32, and at most 16, where n counts its items that have lines.
+Both rules only tighten a bound, so the proof is as it was. [The privacy page](../docs/privacy.md#what-the-search-finds) has the result.
 
 ## The search
 
-The observer now overhears each release where the sites round it, and so needs no decoder for each field. A test checks that the lines it gets have just the stated noise, masked or not.
-Each run is a first job and 7 nights of a 7-day window at k = 200, followed by redraws at an exposure of 10. A *near miss* is a solo guess of which three quarters are in one row.
-A draw takes about 40 CPU s, and we made far fewer than 100.
+Each run is a first job and 7 nights of a 7-day window at k = 200, followed by redraws at an exposure of 10. A *hit* is a solo guess that is 90% right and has over half of a row.
+Hits are too rare to tune on, so we also counted *close calls*, which are the same at 75%, hits included. There were about 15 for each hit on CiteULike-a, and fewer on Gowalla.
 
-| solver | Gowalla: draws with a hit | near misses | CiteULike-a: draws with a hit | near misses |
+Over half of a draw went into inverting matrices, of which it needs only the diagonal and one product. A Cholesky factor took a draw from 28 to 19 s on a busy machine, with the same 29,747 guesses.
+
+## Which rows were hit
+
+We expected short rows. **They were long.** All four hits in 17 draws were of one row of 103 items, and the close calls were of rows of 45 to 242. Their items have about 4 to 30 rows each.
+Such a row is most of a small topic, so a component turns towards it, and its score then marks all of its lines at once. Each line shows little, but the row has a hundred.
+It is the row itself that shows, and not only its topic: with five such rows held out of the jobs, 6 draws had no close call, against about four in each.
+
+Gowalla's hits are of rows of 7 to 22 items. A group of rare items stands out together, and the row's part picks its own out of the group. That needs luck in only a few lines.
+The planted rows are a third kind: their lines hold nothing but the row and noise.
+
+## What was tried
+
+| rule | solver | CiteULike-a: draws, close calls, hits | Gowalla: the same |
+| --- | --- | --- | --- |
+| n / 32 for short rows, only where noise is loud | 0.5.0 | 14, 56, 3 | 4, 0, 0 |
+| the same, redrawn at a limit of 4 | 0.5.0 | 7, 10, 0 | |
+| 6 rows for a line, and a breadth of 32 over rare items | 0.5.0 | 3, 9, 0 | |
+| a breadth of 16 | 0.5.0 | 8, 0, 0 | |
+| a breadth of 8 | 0.5.0 | 6, 1, 0 | 6, 10, 0 |
+| 16, and n² / 32 with n of all a row's items; rare under 48 rows | 0.5.0 | | 12, 3, 1 |
+| the same with n² / 64, and rare under 64 | 0.5.0 | 20, 0, 0 | 20, 3, 1 |
+| n² / 64, with n of the items that have lines | 0.5.0 | | 80, 1, 0 |
+| **n² / 32, with that n** | with guided lines | 30, 0, 0 | 30, 0, 0 |
+
+With no rule at all, 65% of a planted row's rest came back. A least mass of 4, 6 or 8 of the largest values gave 22%, 18% and 18%.
+
+## What each rule costs
+
+These are first jobs at six sites, one draw each, by `benchmarks/privacy.py`. The real sets are at k = 64, with recall@20 over exact PCA's and the items resolved. The others are at k = 16.
+
+| rules | CiteULike-a: missed, recall, resolved | Gowalla: the same | Zipf counts, 80,000 x 12,000 | Zipf ones, 30,000 x 20,000, 100 a row |
 | --- | --- | --- | --- | --- |
-| the first with one release | 0 of 30 | 17 | 0 of 13 | about 21 |
-| with low caps where noise is loud | 1 of 7, with two rows | 29 | 0 of 16 | 25 |
-| **and less for short rows** | 0 of 35 | 11 | 3 of 24 | 22 |
+| none | 29.7%, 1.05, 93% | 14.3%, 0.84, 38% | 0.37% | 0.95% |
+| 6 rows for a line | 31.4%, 1.03, 70% | 14.2%, 0.81, 24% | | |
+| and a breadth of 16 | 48.3%, 0.86, 45% | 14.4%, 0.80, 24% | | |
+| and n² / 32 | 53.2%, 0.79, 24% | 16.3%, 0.61, 7% | 0.36% | 1.98% |
 
-Low caps recommend best on small data, since every row then fills the cap. For the same reason a short row, whose scores are small, goes from a part of the exposure to all of it.
-So in loud jobs, a row of n equal entries, under 32, now gets n / 32 of the cap's square. That only tightens a bound, so the proof is as it was.
-
-| at k = 64 | before | after |
-| --- | --- | --- |
-| Gowalla: variance missed, recall over exact PCA's, items resolved | 18.4%, 0.77, 23% | 21.8%, 0.62, 8% |
-| CiteULike-a: the same | 36.8%, 1.04, 76% | 37.3%, 1.03, 71% |
-| Gowalla at k = 200: near misses in the real messages, and in the model | 22, 39 | 5, 4 |
-| The rest of a planted row of 9 that is found, for 20% by chance | 67% | 42% |
-
-We chose privacy, as the goal said to. Only 32 was tried. We did not apply it to all jobs, since rows that are all short would get several times the noise's variance, and be refused.
+That is dear on small data. We chose privacy, as the goal said to. Rows with few rare items pay nothing, which is why the rules can hold in every job.
+The rule of 0.5.0 scaled down every short row, and would have had thin, crowded data refused.
 
 ## What failed
 
-- The test of planted rows passed at first, and we took the leak for closed. That solver's directions had overflowed, so the lines held nothing. It is an expected failure again, and passes with `epsilon = 13` (24%).
-- The rule did not help CiteULike-a, and its hits appeared only with it. At 3 of 24 against 0 of 16, that may be chance. Those runs did not print which rows were hit, so we do not know whether they are short. The search now prints them.
+- **A lower limit.** At 4, the same rows still came close in 6 of 7 draws. A redraw keeps the directions of the full exposure, so that overstates it.
+- **A limit on the whole row alone.** It leaves a short row its full cap, and Gowalla had 10 close calls in 6 draws.
+- **Counting all of a row's items.** A row of 22 with lines for about half of them is a short row to the search, and was hit.
+- **Choosing the lines anew each night.** A night's count has a deviation of 16 rows or more. On 3,000 rows, the resolved items fell from 91% to 20%. Nights now keep their parent's lines.
+- **Masses as counts.** Beside a column of amounts, a mass has the noise of hundreds of rows, so well-filled items can lose their lines. A first job on uneven values now counts ones, if over 0.1% of the mass is at stake.
+- **No rules under a strict `epsilon`.** The planted rows rose to 31% at 13.
+- **Trusting a quiet search, twice.** In 0.5.0's development the planted test passed because the directions had overflowed. This time the observer got the probes only of items with lines, and so was blind to the others.
+  The search also starts from the rarest items, so it must skip those without lines.
 
-## Next
+## One large value
 
-Find those rows. If they are long, only a lower `exposure_limit` or a limit on a whole row helps. No setting that keeps a small set's accuracy is known to be safe, which is why a site can set `epsilon`.
-The figures here are from just before the solver's last tuning, which changed how weak directions are capped.
+With all probes back, a row of one huge value put its item in 16th place of 200 on average. A small sum is bounded only as a whole, and such a row spends all of that on one item.
+A row is now scaled down on the probes until no item without a line has a value over the usual bound. That gives 88th place, where chance gives 100 ± 20.
+Items with lines are left alone, since the check needs their large values to price them.
+
+## Earlier reports
+
+Twelve scripts once showed faults at the border. We ran them again on real nodes.
+
+| scripts | now |
+| --- | --- |
+| A heavy user as a component, cold jobs that eat the nights, a new limit that is not asked for, a refund beside open sites, two of revoked certificates, and a silent request | All seven pass. |
+| Five that read a row off the first `gram` message: a site of one row, an erased row, a lone row with and without centring, and many cheap jobs | They stop at decoding, since that message no longer has the squares without noise. `tests/leak/test_single_rows.py` has each case for today's messages. |
+
+## Limits
+
+- The four constants were set by the search on two sets. They prove nothing, and a better search may find more. Only `epsilon` is a guarantee.
+- Draws on one run share its directions, so they are not independent.
+- Noise gives a line to about 3% of the items of one row in a first job, and to more in a job with less exposure. The count itself shows a row by 0.4 deviations.
+- An item that dwindles to a few rows keeps its line until it has left or a cold job runs. So do the items of a version of 0.5.0.
+
+Scaling down only a row's rare entries, and not all of it, might win back part of the cost. It is untried.
