@@ -51,7 +51,8 @@ An independent check found three refunds in that design, each after two faults. 
 | The home's clocks were ahead at the submission | The loss seemed older than the job | A job that the home has from another site's memory counts as forgotten |
 | The home was lost too | It gave the job an age of zero | So does a job without a plan, at a site that has ever had a loss |
 
-For other jobs, a site compares the submission with its loss by its own clocks. If those jump between the two, it can still miss one message.
+We first compared every job's submission with the loss, each time that it ran. A clock that had been behind then got a sound job refused. A job is now marked once, in the site log.
+Only one that arrives after the loss was found is judged by the site's own clocks. If those jump ahead just then, the site can still miss one message.
 
 ## What the ledger's code can lose
 

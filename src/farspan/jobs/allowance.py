@@ -63,10 +63,6 @@ def check_remembered(site: SiteServices, job: Job) -> None:
 
 def _is_forgotten(site: SiteServices, job: Job) -> bool:
     """Whether the site may have paid for the job in a past that it has lost."""
-    if job.accepted is None:  # it has the job from another site's memory
-        return True
-    found = [loss.found_us for loss in site.state.history.losses if not loss.dataset]
-    if found and (job.presumed or job.plan is None):  # a home that lost the plan lost the age too
-        return True
-    # The log's clock never goes back, so a loss may be dated far ahead of later submissions.
-    return any(job.submitted_us <= us <= site.host.now_us() for us in found)
+    # A home that has lost a job's plan has lost its age too, so any loss may be a later one.
+    ever_lost = any(not loss.dataset for loss in site.state.history.losses)
+    return job.forgotten or (ever_lost and job.plan is None)

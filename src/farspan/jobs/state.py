@@ -40,6 +40,7 @@ class Job(Struct, kw_only=True):
     outcome: Outcome | None = None
     presumed: Outcome | None = None  # after a loss: its ending, unless a site knows of a commit
     account: Account | None = None
+    forgotten: bool = False  # the site may have worked on it in a past that it has lost
 
     @property
     def deadline_us(self) -> int:

@@ -185,6 +185,8 @@ def _follow_loss(
     state.deliveries.clear()
     state.retaken.clear()
     state.offered.clear()
+    for job in state.open.values():
+        job.forgotten = True
     closing_rules.follow_loss(state, entry.time_us)
     for peer, view in state.membership.heard.items() if forgets else ():
         state.membership.heard[peer] = replace(view, consents=())
@@ -353,6 +355,7 @@ def _follow(state: Jobs, command: Follow, entry: Entry) -> None:
             allowances={},
             accepted=command.accepted,
             outcome=state.refusal(definition.dataset),
+            forgotten=_lost_since(state, command.now_us - command.age_us, command.now_us),
         )
     elif job.outcome is None and state.is_homeless(job):
         return  # the sites may have told each other that none has a commit
@@ -369,6 +372,12 @@ def _follow(state: Jobs, command: Follow, entry: Entry) -> None:
     if not job.committed:
         job.outcome = directive.outcome or job.outcome
     job.account = job.account or directive.account
+
+
+def _lost_since(state: Jobs, since_us: int, now_us: int) -> bool:
+    """A settled loss that is dated after now only shows that a clock has been wrong."""
+    losses = (x for x in state.history.losses if not x.dataset and x.found_us >= since_us)
+    return any(loss.found_us <= now_us or not loss.settlement for loss in losses)
 
 
 def _check_number_is_free(state: Jobs, definition: Definition) -> None:
@@ -400,6 +409,7 @@ def _reopen(state: Jobs, command: Reopen, entry: Entry) -> None:
         allowances=command.allowances,
         outcome=directive.outcome or (None if command.presumes else refusal),
         presumed=refusal if command.presumes else None,
+        forgotten=True,
     )
 
 
