@@ -21,7 +21,23 @@ Two of 12 usual nights at sites with different catalogues counted twice, for eig
 - **Trusting the fit of a small group.** Once items of few rows had no line, and so no odds, 3% of the large items that had left were published again within ten nights. A move of 2.5 deviations among some 60 forgotten items got a gain of 0.57,
   and the next night took the result for a sure mass. A move must now be clear in its item or in its whole group, and none of 156 came back in 40 nights.
 - **Suspecting the items of a component that has vanished,** so that the next night counts again. It was meant for 40 erased users who shared 30 items. But they had made no component: those items held under 0.2% of the squared loadings. It was removed.
-- **Testing all items of like mass together** finds that club on the first night in none of 8 runs, and on the second in one. Each item falls by 80, and a night's deviation is 115, since other rows have ratings up to 5.
+- **A first test of all items of like mass together** found that club on the first night in none of 8 runs, and on the second in one. Each item falls by 80, and a night's deviation is 115, since other rows have ratings up to 5.
+
+## Items that a few others keep
+
+The erased club above is no limit. Each of its 30 items falls from 49 rows to 9, and its sum of values from 85 to 5. The last column is from 4,000 draws of the noise alone.
+
+| release | exposure | an item's fall, in deviations | that of all 30 | nights on which that is over 3.5 |
+| --- | --- | --- | --- | --- |
+| A night's sums of values | 0.004 | 0.7 | 3.8 | 62% |
+| A count of rows | 0.004 | 2.0 | 11 | all |
+| The second count, from spare exposure | 0.12 | 4.0 | 22 | all |
+
+So a night also counts again if at least 8 faint items, within two octaves of mass, have together lost half of it and 3.5 deviations. Noise does that to one such group in about 4,000 nights.
+In 12 runs, the club's means fell to under a fifth on the first night in 6, and to 22% on the third in one. The other 5 had not counted again after 4 nights, and so keep the pace of a seventeenth a night.
+
+That rest is open, as is a club among many items of like mass that stay. Counting rows would find the first on one night, and the second in about 2 x (4 / 2)² = 8.
+It needs a second release with a line for each item on every night, for a quarter of the night's exposure, and a stored count for each item.
 
 ## Limits
 
@@ -29,7 +45,5 @@ Two of 12 usual nights at sites with different catalogues counted twice, for eig
 To tell c rows from none with an error of 2% either way takes 4 deviations, or (4 x 20 / c)² nights: 1 for 80 rows, 3 for 50, 16 for 20 and 64 for 10. Among thousands of items, false alarms must be far rarer, which about doubles that.
 [The measured times](../docs/privacy.md#items-and-means) are near those. Spending the whole night on the count would make them four times shorter, and leave nothing for the components or their check.
 0.4.0 saw departures at once, by a sum of each site's missing items, which one row could move by its number of entries.
-
-Counting rows in place of values would see the erased club above at 2 deviations an item, for 0.7. It needs a second release with a line for each item, and is untried.
 
 Erased rows' trace in the loadings of items that stay has no short deadline. A first job's passes have the exposure of some 500 nights' passes, so forgetting them within a month would multiply the noise's variance by about eight.

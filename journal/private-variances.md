@@ -55,8 +55,36 @@ So the stated error is true, but still wide. In 0.5.0 those ratios were 15, 21 a
   Such a try is far noisier, so it overrules an earlier one only by 4.5 deviations.
 - **Taking the mean's error off only once.** Beside incomes, a night's means were ten times a weak score's deviation off, and its variances were then 80 to 400% off. Each try now centres the scores by the last one's.
 
+## Spikes
+
+On 10,000 rows of play counts, single variances were 19 to 96% off (cases 302 and 318 of `benchmarks/fresh_jobs.py`). Copied rows were suspected, but the cause is *spikes*: components whose variance lies in a few rows.
+
+- **Spikes that the histogram shows raise the cap of all components.** If the cap is over 4% of every variance, and 64 times a usual row's size, the job measures again with a histogram and a cap for each component.
+  It takes such a value if the first measurement is within 3 deviations of it. A first job also needs it to be over 3 such deviations, and a night needs 80% of the parent's.
+- **Raised caps went up to the row bound in the weakest direction's units,** which is far beyond it for a strong one. Each direction's raised cap now ends at the row bound.
+- **A first job that knows of a crowd starts with raised caps.** Beside incomes, that made weak variances 270,000 times too high. If most components are under 3 deviations of such a try, the job starts again with usual caps.
+
+The generated cases have nine smooth directions, and three with spikes in some of 9,000 rows. The earlier figures are from before first jobs could start with raised caps.
+
+| first jobs | median error before | now | worst before | now |
+| --- | --- | --- | --- | --- |
+| Case 318, the components of which no row has 2% | 4.1% | 0.3% | 19% | 3.1% |
+| Smooth components beside spikes in 20 rows, 8 runs | 5.8% | 0.16% | 29% | 0.8% |
+| Components with spikes in 10 rows, 16 runs before and 4 now | 60% | 7% | 98% | 24% |
+
+A test at 2 deviations kept the noisy value exactly where it was worst. Asking for 12 deviations in a first job left the second line's median at 2.4%.
+
+Three faults are open. In every such run that was looked at, `variance_error` was null and the cost was 8% or more, so the default limit refuses them.
+
+- A night can lose half or more of a variance that lies in ten rows. Its raised try has too little exposure to overrule the one that cut them. Taking the raised try wherever a value had fallen
+  brought the median from 74% to 31%, but made others 3 to 9 times too high. A mu squared of 20, from spare exposure, would leave a deviation of about 4%.
+- If a first job misses such a spike, the minute variance of the component that takes its place can be 20 times too high.
+- A night that starts with raised caps can drown all its variances. In case 302 they were a median of 7 times off. Starting again, as a first job does, understated the cost of two nights with a crowd.
+
 ## Limits
 
+- **A component that is mostly one row has no measurable variance.** In a run of case 302, one row was 41 to 67% of each of six components. Without that row, the variance is 33 to 59% of what it is with it.
+  A figure within 20% of both does not exist, so one that is always within 20% would tell whether the row is there.
 - **A variance cannot be much more exact than its largest row's share over mu.** Two sets of rows that differ by that row differ by its share, and the release must not tell them apart by more than mu deviations.
   In the campaign's rows that share is 0.24% at k = 16, and 1.5% if noise has drowned the components. A night with an exposure of 0.001 has a mu of 0.36 for all that it sends, so no design keeps it within 1%. 0.4.0 did, by sums without a bound, which gave large rows away.
 - **One mistyped cell can be most of a variance, and stay unseen.** In 30,000 measurements, one value of 600 for 3 makes 89% of a component's. The stated error therefore allows for one cell at the row bound, and is null there.

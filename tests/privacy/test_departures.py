@@ -80,13 +80,28 @@ def test_items_that_leave_a_few_at_a_time_add_up():
     assert not result.reliability[gone[:4]].any()
 
 
-def test_the_trace_of_erased_users_on_items_that_a_few_others_have_fades_in_45_nights():
-    """Values vary, so each item's fall is under one deviation of a night's noise."""
-    rng, items = np.random.default_rng(0), np.arange(ITEMS - 30, ITEMS)
+def erased_club(seed, width):
+    """The rows that stay, so many items that 40 erased users shared, and the version with them."""
+    rng, items = np.random.default_rng(seed), np.arange(ITEMS - width, ITEMS)
     sites = thirds(tables.ratings(rng, 9000, 300))
     sites = [sp.hstack([x, sp.random(3000, ITEMS - 300, 0.001, rng=rng)], "csr") for x in sites]
     club = sp.csr_array(np.outer(np.full(40, 2.0), np.isin(np.arange(ITEMS), items)))
     parent = private([sp.vstack([sites[0], club], "csr"), *sites[1:]], 8)
+    return sites, items, parent
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_faint_items_that_fall_together_are_counted_again_and_go_in_one_night(seed):
+    sites, items, parent = erased_club(seed, 80)
+    night = private(sites, 8, parent)
+    assert recounted(night) and night.mean[items].mean() < 0.5 * parent.mean[items].mean()
+    assert np.median(parent.reliability[items]) > 0 == np.median(night.reliability[items])
+    assert not recounted(private(sites, 8, night))
+
+
+def test_the_trace_of_erased_users_on_items_that_a_few_others_have_fades_in_45_nights():
+    """Values vary, so each item's fall is under one deviation of a night's noise."""
+    sites, items, parent = erased_club(0, 30)
     night, true = parent, sp.vstack(sites).mean(axis=0)[items].mean()
     traces = [parent.mean[items].mean() - true]
     for _ in range(45):

@@ -30,6 +30,7 @@ ITEMS, K = 300, 4
 USUAL = generated(6000, ITEMS, 8, sites=3)
 ONES = generated(6000, ITEMS, 8, sites=3, values="binary")
 YEARS = [sp.hstack([x[:, 1:], np.full((x.shape[0], 1), 2020.0)], "csr") for x in USUAL]
+SPIKES = [*USUAL[:2], sp.vstack([USUAL[2], np.eye(ITEMS)[np.repeat(range(K), 16)] * 60], "csr")]
 JOBS = {  # the rows, of which the last site's get another, and the job's options
     "first": (USUAL, {}),
     "ones": (ONES, {}),
@@ -40,6 +41,7 @@ JOBS = {  # the rows, of which the last site's get another, and the job's option
     "an empty site": ([*USUAL, USUAL[0][:0]], {}),
     "a column of years": (YEARS, {}),
     "a stated bound": (USUAL, {"row_bound": 1000.0}),
+    "spikes": (SPIKES, {"row_bound": 60.0}),
     "epsilon": (USUAL, {"allowance": Allowance(3, 4.5, 30, 45)}),
 }
 

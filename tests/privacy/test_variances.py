@@ -81,3 +81,39 @@ def test_the_stated_errors_cover_one_mistyped_cell(item):
     result = private(thirds(x), 8, row_bound=100.0)
     errors(thirds(x), result)
     assert result.solution.quality.variance_error < 0.5
+
+
+def with_spikes(seed, rows=10):
+    """Nine smooth directions, and three items whose variance lies in so many rows each."""
+    rng = np.random.default_rng(seed)
+    x = np.zeros((9000, 40))
+    x[:, :37] = rng.standard_normal((9000, 37)) * np.r_[np.linspace(2, 1, 9), np.full(28, 0.2)]
+    for item in 37, 38, 39:
+        x[rng.choice(9000, rows, replace=False), item] = 70 + 10 * (item - 37)
+    return thirds(sp.csr_array(x))
+
+
+def smooth_and_spiky(sites, result):
+    """The relative errors of the variances of each kind of component."""
+    errors(sites, result)
+    spiky = np.square(result.components[:, 37:]).sum(axis=1) > 0.01
+    true = (sp.vstack(sites) @ result.components.T).var(axis=0, ddof=1)
+    off = abs(result.solution.explained_variance / np.where(true > 0, true, 1) - 1)
+    return off[~spiky & (true > 0)], off[spiky]
+
+
+def of_first_jobs(rows, seeds=range(4)):
+    """`smooth_and_spiky` of several first jobs together."""
+    each = (with_spikes(seed, rows) for seed in seeds)
+    found = [smooth_and_spiky(sites, private(sites, 12, row_bound=100.0)) for sites in each]
+    return [np.concatenate(kind) for kind in zip(*found, strict=True)]
+
+
+def test_spikes_in_some_components_leave_the_other_variances_exact():
+    smooth, _ = of_first_jobs(20)
+    assert len(smooth) >= 32 and np.median(smooth) < 0.005
+
+
+def test_a_cap_that_is_raised_for_spikes_does_not_drown_them():
+    _, spiky = of_first_jobs(10)
+    assert len(spiky) >= 4 and np.median(spiky) < 0.1

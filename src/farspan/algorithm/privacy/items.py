@@ -29,10 +29,12 @@ _MOST_RECOUNT, _RECOUNT_SHARE = 0.18, 0.25  # its exposure, and its share of wha
 _SURE = 5.5  # deviations, of one item among all
 _CLEAR = 4  # the same, of a fall and of what is left after it
 _ARRIVED = 3  # the same, of a mass that may be new. Twice as many need no second count.
+_TOGETHER = 3.5  # the same, of the fall of all items of like mass
 _FADED = 1 / 3  # of the mass from which its line was learned. Under it, an item is not published.
 _WATCHED = 2  # deviations of a mass, under which noise alone would often do that
 _RISEN = 0.8  # of an item's mass. Noise seldom takes that so far above the truth.
 _OFF_CENTRE = 0.7  # the mean's share of the rows' squares, from which its columns are centred
+_SEVERAL = 8  # items, whose fall together is worth a second count
 _AWAITED_BANDS = 64
 
 Sums = Callable[[str, tuple[float, float]], bounded.Sum]
@@ -186,6 +188,22 @@ def _have_arrived(seen: _Seen, old: Known) -> bool:
     return bool(faint - falls > _CLEAR * math.sqrt(faint + falls))
 
 
+def _have_fallen(seen: _Seen, old: Known) -> bool:
+    """Whether the items in two octaves of mass have together lost over half of it.
+
+    Masses far under the noise are left out, since those that have lines are the overstated ones.
+    """
+    own = np.flatnonzero(old.watched & (old.mass > seen.noise / 2))
+    octaves = np.frexp(old.mass[own] / seen.noise)[1]
+    count, before, now = (
+        np.convolve(np.bincount(octaves, each, minlength=1), [1, 1])
+        for each in (None, old.mass[own], seen.mass[own])
+    )
+    least = np.maximum(_TOGETHER * seen.noise * np.sqrt(count), before / 2)
+    is_faint = before < _CLEAR * seen.noise * count  # or else each item shows its own fall
+    return bool((is_faint & (count >= _SEVERAL) & (before - now > least)).any())
+
+
 async def counted(
     outlet: Outlet, job: Job, survey: Survey, sums: Sums, old: Known, offsets: Array
 ) -> Items:
@@ -202,7 +220,8 @@ async def counted(
     odds = await compute(_odds, survey, seen, old)
     most = min(_RECOUNT_SHARE * (outlet.most - outlet.usual), _MOST_RECOUNT)
     undecided = absence.are_undecided(odds[old.watched], old.odds[old.watched])
-    if most > 2 * exposure and (undecided or (warm and _have_arrived(seen, old))):
+    moved = warm and (_have_arrived(seen, old) or _have_fallen(seen, old))
+    if most > 2 * exposure and (undecided or moved):
         seen = seen.joined(await count(more := most))
         odds = await compute(_odds, survey, seen, old)
     return await compute(_items, outlet, job, survey, seen, old, odds, offsets, more)

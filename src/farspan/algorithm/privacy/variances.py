@@ -2,6 +2,7 @@
 
 One release has the rows' squared scores on each direction, and their squared distances from the
 mean. Its caps lie beyond all rows that a histogram shows, so the sums need no correction.
+If a few rows' spikes in some directions have raised the cap of all, the others are measured again.
 journal/private-variances.md has the other ways that were tried.
 """
 
@@ -27,11 +28,15 @@ _SCORES = 0.02
 _CAPPED = 0.05
 _PRECISION = 1e-3  # a variance's relative deviation, below which no spare exposure is spent
 _HEADROOM = 1.15  # a cap, over the largest size that shows
+_OWN_HEADROOM = 4  # the same for one component, whose histogram shows less of the tail
 _TAIL = 2  # rows' worth, which such a cap takes from a usual tail
 _RAISE = 256  # a factor on the caps, if a crowd lies beyond them
 _UNEVEN = 8  # the range of the white scores' variances, from which they are scaled anew
+_SPIKY = 64  # a cap over a usual row's size, from which some direction has spikes
+_COARSE = 0.04  # a cap's share of every variance, from which such spikes drown the others
 _MOST_TRIES = 5
 _ONE_TRY = 0.8  # the most that a try takes of the exposure that is left
+_KEPT = 0.8  # of a parent's variance: the least that a component's own cap must keep
 _SURE = 3  # deviations, from which a difference is acted on
 _COVERED = 4.5  # deviations, which a stated error covers
 _LEAST_GAIN = 1 / 8  # of a night's difference from its parent, if noise may be all of that
@@ -73,8 +78,21 @@ async def measured(
     n, k, expected = strips.n, strips.k, frame.values @ np.square(found.mix)
     frame = frame._replace(mix=frame.mix @ found.mix, values=np.maximum(expected, found.values))
     centre, peaks = await _loadings(strips, frame)
+    end = strips.outlet.planned + budget.most
     *_, last = tries = await _tries(strips, frame, centre, budget)
     values, deviations = _best(tries)
+    left = end - strips.outlet.planned
+    chosen = _order(values[:-1], deviations[:-1], frame.values, k)[:k]
+    if _has_spikes(tries, values, chosen, n) and left > budget.usual / 8:
+        shift = min(tries, key=lambda each: each.deviations[chosen[-1]]).shift
+        exposure = min(budget.noisy, _ONE_TRY * left)
+        own, noise = await _capped_singly(strips, frame, chosen, shift, exposure)
+        # Where a component's own cap has taken much, the spikes are part of its variance.
+        margins = _SURE * deviations[chosen]
+        least = _KEPT * expected[chosen] if strips.job.layout.inherited else margins
+        least = np.maximum(least, values[chosen] - margins)
+        better = (2 * noise < deviations[chosen]) & (own > least)
+        values[chosen[better]], deviations[chosen[better]] = own[better], noise[better]
     mean = _length(np.delete(strips.items.mean, strips.items.full)) * strips.scale
     outside = math.sqrt(max(mean * mean - centre @ centre, 0))
     values, seen = (np.r_[a[:-1], a[-1] - n * outside * outside] for a in (values, last.values))
@@ -120,11 +138,19 @@ async def _tries(strips: Strips, frame: Frame, centre: Array, budget: Budget) ->
     end, tries = outlet.planned + budget.most, list[_Sums]()
     components = np.flatnonzero(frame.mix[:, : strips.k].any(axis=0))
     headroom *= _RAISE if budget.has_crowd else 1
+    starts_wide = budget.has_crowd and not strips.job.layout.inherited
     for _ in range(_MOST_TRIES):
         most = min(budget.noisy, _ONE_TRY * (end - outlet.planned))
         exposures = min(budget.usual, most), most
-        tries.append(seen := await _released(strips, frame, centre, shift, headroom, exposures))
+        was_cut = starts_wide or any(each.is_cut for each in tries)
+        seen = await _released(strips, frame, centre, shift, headroom, was_cut, exposures)
+        tries.append(seen)
         values, margins = seen.values[:-1].clip(0), _SURE * seen.deviations[:-1]
+        is_drowned = 2 * np.count_nonzero((values < margins)[components]) > len(components)
+        if starts_wide and len(tries) == 1 and is_drowned:
+            # Usual caps come first then, and this try overrules them where it surely differs.
+            rest = budget._replace(most=end - outlet.planned, has_crowd=False)
+            return [*await _tries(strips, frame, centre, rest), seen]
         low, high = ((values + sign * margins) / frame.values for sign in (-1, 1))
         is_uneven = (low.max() > _UNEVEN * high[components]).any()
         if not (seen.is_cut or is_uneven) or end - outlet.planned < budget.usual / 8:
@@ -135,18 +161,14 @@ async def _tries(strips: Strips, frame: Frame, centre: Array, budget: Budget) ->
     return tries
 
 
-async def _released(
-    strips: Strips,
-    frame: Frame,
-    centre: Array,
-    shift: Array,
-    headroom: float,
-    exposures: tuple[float, float],
-) -> _Sums:
-    """One try, for an exposure between those two. The `shift` is about the rows' mean scores."""
-    outlet, n, name = strips.outlet, strips.n, strips.name("variances")
-    (least, most), units, width = exposures, np.sqrt(frame.values / n), len(frame.values)
-    white, projection = mapped(width, lambda _, z: (z - shift) / units, frame.z), centre + shift
+def _whitened(
+    strips: Strips, frame: Frame, centre: Array, shift: Array, units: Array
+) -> tuple[Block, Block]:
+    """The rows' scores in those `units`, and their two sizes."""
+    white, projection = (
+        mapped(len(units), lambda _, z: (z - shift) / units, frame.z),
+        centre + shift,
+    )
 
     def sizes(_: int, z: Array, lengths: Array) -> Array:
         """The length of a row's squares, and its squared distance from the mean's projection."""
@@ -154,8 +176,22 @@ async def _released(
         distances = np.square(lengths[:, 0]) - 2 * along - projection @ projection
         return np.column_stack([bounded.row_lengths(z * z), distances])
 
-    def cap(sizes: Histogram, highest: float) -> float:
-        return min(headroom * max(sizes.highest(highest), sizes.tail_end(0, highest)), highest)
+    return white, mapped(2, sizes, white, strips.lines.sizes)
+
+
+async def _released(
+    strips: Strips,
+    frame: Frame,
+    centre: Array,
+    shift: Array,
+    headroom: float,
+    was_cut: bool,
+    exposures: tuple[float, float],
+) -> _Sums:
+    """One try, for an exposure between those two. The `shift` is about the rows' mean scores."""
+    outlet, n, name = strips.outlet, strips.n, strips.name("variances")
+    (least, most), units, width = exposures, np.sqrt(frame.values / n), len(frame.values)
+    white, sized = _whitened(strips, frame, centre, shift, units)
 
     def parts(_: int, z: Array, sizes: Array) -> Array:
         """Each of the four has a length of at most 1, before its weight."""
@@ -164,10 +200,14 @@ async def _released(
         scores, lost = z / np.sqrt(over[:, :1] * math.sqrt(width)), 1 - (caps / over).min(axis=1)
         return np.asarray(np.column_stack([squares, distance, scores, lost]) * weights)
 
-    sized, end = mapped(2, sizes, white, strips.lines.sizes), outlet.planned + most
+    end = outlet.planned + most
     squares, distances = await histograms(outlet, name, strips.shards, sized, _CAPS * most, 48)
     farthest = np.square((strips.survey.row_bound + _length(strips.items.mean)) * strips.scale)
-    caps = np.array([cap(squares, farthest / np.square(units.min())), cap(distances, farthest)])
+    highest = farthest / np.square(units.min())
+    caps = np.array([_cap(squares, headroom, highest), _cap(distances, headroom, farthest)])
+    if was_cut:  # no direction's cap needs raising beyond the row bound
+        units = np.minimum(units, math.sqrt(farthest / caps[0]))
+        white, sized = _whitened(strips, frame, centre, shift, units)
     needed = np.square(caps[0] / (_PRECISION * n)) * outlet.crowding() / outlet.breadth
     exposure = float(
         min(max(needed, least), end - outlet.planned, _MOST_MU_SQUARED / outlet.breadth)
@@ -191,9 +231,40 @@ async def _released(
     return _Sums(values - np.r_[excess, excess.sum()], deviations, each, shift + means, is_cut)
 
 
+def _has_spikes(tries: list[_Sums], values: Array, chosen: Array, n: int) -> bool:
+    """Whether all caps were far beyond a usual row, and a large share of each `chosen` value."""
+    caps = np.min([each.caps[:-1] for each in tries], axis=0)
+    share = max(_COARSE, _SPIKY * math.sqrt(len(caps)) / n)
+    return bool(share < 1 and (caps[chosen] > share * values[chosen]).all())
+
+
+async def _capped_singly(
+    strips: Strips, frame: Frame, chosen: Array, shift: Array, exposure: float
+) -> tuple[Array, Array]:
+    """The `chosen` sums of squares, each under a cap of its own, and their deviations."""
+    outlet, shards, k, name = strips.outlet, strips.shards, strips.k, strips.name("own caps")
+    units, farthest = frame.values[chosen] / strips.n, float(strips.n)
+    white = mapped(k, lambda _, z: np.square(z - shift)[:, chosen] / units, frame.z)
+    each = await histograms(outlet, name, shards, white, exposure / 2)
+    caps = np.array([_cap(sizes, _OWN_HEADROOM, farthest) for sizes in each])
+    capped = mapped(k, lambda _, squares: np.minimum(squares / caps, 1), white)
+    lengths = mapped(1, lambda _, parts: bounded.row_lengths(parts)[:, None], capped)
+    (sizes,) = await histograms(outlet, f"lengths of {name}", shards, lengths, exposure / 10)
+    bound = max(_cap(sizes, _HEADROOM, math.sqrt(k)), 1)
+    parts = mapped(k, lambda _, parts: parts / bound, capped)
+    sums = bounded.vectors(strips.site, f"sums of {name}", shards, parts)
+    exposure = min(0.4 * exposure, _MOST_MU_SQUARED / outlet.breadth)
+    (total,), deviation, _ = await outlet.small("variance", sums, exposure)
+    return total * bound * caps * units, deviation * bound * caps * units
+
+
+def _cap(sizes: Histogram, headroom: float, highest: float) -> float:
+    return min(headroom * max(sizes.highest(highest), sizes.tail_end(0, highest)), highest)
+
+
 def _best(tries: list[_Sums]) -> tuple[Array, Array]:
     """Each value and its deviation by the least noisy try that no later one has refuted."""
-    values, deviations = tries[0][:2]
+    values, deviations = tries[0].values.copy(), tries[0].deviations.copy()
     for new, noise, *_ in tries[1:]:
         better = (noise < deviations) | (abs(new - values) > _COVERED * noise)
         values, deviations = np.where(better, new, values), np.where(better, noise, deviations)
