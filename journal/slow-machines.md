@@ -28,6 +28,10 @@ No node was called slow wrongly. With 11 nodes and three busy loops on two cores
 7 of about 80 first trials were under 0.45, and none of the second ones. Those trials at first raised the site's use to 4.4 cores,
 so a logged speed that trials have contradicted now starts no more of them for a minute.
 
+Jobs of 68 to 89 s were run later, on a machine whose load was between 1 and 4 times its cores. At four nodes, private jobs met the goal in all four cases,
+with 16 to 34% more. At three nodes, four of six runs met it, two of them by under a second. A private job with a steadily slow worker took 47% more, 8 s past the goal.
+That is the cost of doing without the node, and even a perfect share for it would only just meet the goal, as below. The other miss, of 86% more, fell in the peak of the load.
+
 ## Limits
 
 - Three nodes with one at a fifth have 2.2 of their 3 shares of power. A job that only computes there takes 36% longer at best, and 50% without that node.
