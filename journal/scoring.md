@@ -46,6 +46,11 @@ line from L2. The same loads in the pattern of 3,900 of the benchmark's rows, wi
 
 So whole rows of loadings, in slabs of about 1,024 items, are as good as any panel, and need neither a copy of the loadings nor a layout of the rows.
 
+**Not built yet:** such a kernel, with short float32 chains that are added to float64 totals. By Cauchy-Schwarz, chains of n terms are off by at most
+(n + 2) 2^-24 times the lengths of the row and the component. So each row can take the longest n that keeps 1e-4 of the least deviation, and float64 terms if
+there is none. That is about 34 for the benchmark's usual row, and 7 for its longest. The goal is about 20 s. By estimate, that kernel takes 9, the anomaly's
+sample 2.5 and sending 2, beside a measured 3.4 for reading and 2.4 for the client, so there is little to spare.
+
 Readers have no compiler, and nodes do not load scipy, so they cannot share the product. They share all that surrounds it, in `scores/formulas.py`.
 
 The anomaly's sample was first one entry in 16, which took 5 of a node's 23 CPU seconds of arithmetic for 1e9 entries. With one in 64, and sums by `reduceat`,
@@ -70,3 +75,12 @@ With a whole version, its arithmetic now takes one of them.
 
 At a load of 43 on 32 cores, a lookup cost the three nodes 10 ms of CPU and 56 context switches, with 6 ms of waiting for a core. The arithmetic was 4% of
 the samples that held the GIL. The rest was two quorum reads, the reads of pages from other nodes, and hand-offs.
+
+| one lookup at a time, at a load of 46 to 49: median / slowest 1%, ms | idle site | while jobs run |
+| --- | --- | --- |
+| no keys, so only the quorum reads | 3.0 / 5.9 | 6.4 / 34 |
+| one key | 8.8 / 14 | 25 / 76 |
+| one key and 10 picks | 9.4 / 15 | 24 / 81 |
+
+So picks cost next to nothing, and reading and scoring the row is two thirds of the time. That still takes six turns of a thread. The next thing to try is
+to fold, choose and unpack the records in one turn.
