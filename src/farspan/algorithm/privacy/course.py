@@ -34,6 +34,7 @@ _FORECAST, _SEARCH, _LEAST_LEFT = 0.01, 0.04, 0.1  # the same; the last is for t
 _SPARE = 0.3  # of the spare exposure, for further passes
 _WIDE = 0.005, 0
 _CROWDS = 0.01, 0
+_MOST_MERGE_NOISE = 0.3  # of the weakest spare, on a Gram matrix without a cap
 _CHECK_SPARE = 0.9, 0.2  # the same, for a check that its noise leaves in doubt
 _MOST_CHECK = 0.35
 _DOUBT = 3e-4, 8e-4  # about the cost, for which a check spends more
@@ -208,7 +209,10 @@ class Course:
         measure = partial(wide.suspects, strips, self.probes, exposure=self._usual(_WIDE))
         suspects = await measure(old.frame, self.watch.sight.gram)
         values = estimate.floored(strips, found.values, strips.k)
-        if suspects.may_enter(values[strips.k - 1], values[-1]) and self.spare > look:
+        is_even = strips.survey.value_bound < 2 * strips.survey.usual_value
+        noise = strips.shape.longest**2 / (2 * math.sqrt(look * self.outlet.breadth))
+        is_able = self.spare > look and noise < _MOST_MERGE_NOISE * values[-1]
+        if is_able and suspects.may_enter(values[strips.k - 1], values[-1], is_even):
             own = suspects.frame.values.clip(values[-1])
             old = await self.watch.admitted(old, suspects.frame.w, own, look)
             found = await gram.ritz(strips, old.frame, strips.m, self._usual(_RITZ), capped=False)

@@ -26,6 +26,8 @@ _LEAST_GAP = 0.1  # of a value, to the variance along its residual, before that 
 _DOUBT = 2  # deviations that are added to the cost, as understating is the worse fault
 _PRECISION = 0.2  # of the cost: what noise may add to it before the release is made again
 _DRIFT = 0.3  # of its cost: the deviation of what a night adds
+_BOUND = 1.25  # times the cost: what a version may miss
+_SLACK = 0.003  # about what it may miss beyond that
 _MODEL_ERROR = 1.15  # a margin on the residuals' squares, for the model of the spectrum outside
 _UNSURE = 1.5  # large values, by which an item outside may top the weakest spare unnoticed
 _UNSEEN = 4  # rows at the bound: a crowd that the noise of any look may hide
@@ -223,7 +225,8 @@ def _blended(least: float, most: float, before: float) -> float:
     spread, doubt = _DRIFT * before, (most - least) / (1 + _DOUBT)
     if not before or not least < before < most or doubt < spread:
         return most
-    return before + (most - before) * spread * spread / (spread * spread + doubt * doubt)
+    blend = before + (most - before) * spread * spread / (spread * spread + doubt * doubt)
+    return max(blend, (most - _SLACK) / _BOUND)  # the rows may have changed unnoticed
 
 
 async def price(strips: Strips, probes: Probes, found: Found, probing: Probing) -> Price:

@@ -34,9 +34,14 @@ class Suspects(NamedTuple):
         """Noise has picked the largest, so they count in full only if they surely top a `spare`."""
         return np.where(self.least > spare, self.frame.values, self.least)
 
-    def may_enter(self, component: float, spare: float) -> bool:
-        """Whether one surely tops the weakest `spare`, or seems to top the weakest `component`."""
+    def may_enter(self, component: float, spare: float, is_even: bool) -> bool:
+        """Whether one surely tops the weakest `spare`, or seems to top the weakest `component`.
+
+        If nearly every value `is_even`, the caps hide little, and a merge would mostly add noise.
+        """
         sure = self.least.max()
+        if is_even:
+            return bool(sure > component)
         return bool(sure > spare or (sure > spare / 2 and self.frame.values.max() > component))
 
 
