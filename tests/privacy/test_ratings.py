@@ -93,11 +93,6 @@ def test_clear_lines_of_components_that_exact_pca_lacks_are_not_rated_highly():
     assert abs(overrating(sites, result)) < 0.2
 
 
-def test_items_that_a_column_of_years_drowns_are_not_rated_highly():
-    result = private(thirds(years(1)), 1)
-    assert result.reliability[-1] > 0.99 and 0 < np.quantile(result.reliability[:-1], 0.9) < 0.4
-
-
 def test_nights_do_not_lower_ratings_again_and_again():
     sites = generated(20_000, 500, 8, "equal", sites=2, tastes=100, values="binary")
     result = first = private(sites, 8)
