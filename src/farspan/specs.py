@@ -200,7 +200,8 @@ class Lookout(Struct, frozen=True):
     long: float  # the length from which a row counts as long
     unit: float  # of length
     strip_width: int  # which the probes follow
-    squares: bytes  # float32: the mean Gram matrices of usual and of long rows on the probes
+    squares: bytes  # float32: the mean Gram matrices on the probes, by band of length
+    long_squares: float | None = None  # the long rows' mean part, if a few may make a component
 
 
 class Outside(Struct, frozen=True):

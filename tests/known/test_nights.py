@@ -10,11 +10,6 @@ from tests.privacy.test_figures import private
 known = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
 
-@known(reason="a night's look sees a crowd from about 12 rows, and its cost assumes one of 4")
-def test_a_night_prices_nine_new_rows_at_the_bound():
-    assert max(scouts.excesses_with_a_crowd(9, 0)) <= 0
-
-
 @known(reason="a night's counts miss the trend's new items, so they have no lines")
 def test_a_night_finds_a_trend_on_items_that_its_counts_miss():
     sites, trend = scouts.with_fans(0, (1, -1))

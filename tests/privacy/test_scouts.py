@@ -87,3 +87,8 @@ def excesses_with_a_crowd(count, secret):
 @pytest.mark.parametrize("secret", range(3, 6))
 def test_a_crowd_that_no_histogram_shows_is_not_lost_under_the_check_s_cap(secret):
     assert max(excesses_with_a_crowd(18, secret)) <= 0
+
+
+@pytest.mark.parametrize("secret", range(3))
+def test_a_crowd_that_no_look_shows_is_priced(secret):
+    assert max(excesses_with_a_crowd(9, secret)) <= 0

@@ -33,6 +33,8 @@ _MOST_MU_SQUARED = 10  # of a matrix, in which a row of one large value would sh
 _PROBED_LENGTH = 1.15  # the most that the probes are likely to show of a row, over its length
 _DISTORTION = math.sqrt(2 / PROBES)  # the deviation of a unit vector's square on the probes
 _EDGE = 2.2  # blurs. Noise takes one matrix in 4,000 beyond it.
+_SEEN = 2.5  # blurs: the rows in a crowd that shows, even if the directions hold a fifth of each
+_LENGTHS_MU_SQUARED = 2  # the most for a sum that shows a row's length
 _SURE = 2.5  # deviations
 _SAME = 0.25  # a squared cosine on the probes, from which two spikes are one trend
 _FEWEST_ROWS = 10  # that make an eigenvalue beyond the edge, at a mu of 1
@@ -83,6 +85,7 @@ class Sight(NamedTuple):
     trends: list[Trend]  # since the last search, or ever if there was none
     standing: Array  # what the longest rows alone have along some directions, risen or not
     leads: Array  # mixes of the probes that have risen most, whether or not they stand out
+    blind: float  # the largest rise that rows at the bound may have made unseen
     blurred: float  # a rise that other changes may hide
     scores: Block  # as by `Probes.outside`
     gram: Array  # of those
@@ -212,8 +215,26 @@ async def look(
         math.sqrt(max(band.blur**2 - 3 * PROBES * noise * noise, 0))
         for band, noise in zip(changes[:2], noises, strict=False)
     )
+    blind = _SEEN * _counted(changes, np.diff(edges)).blur * strips.shape.longest**2
     whole = grams.sum(axis=0), math.hypot(*noises)
-    return Sight(now, trends, standing, leads, blurred, outside, *whole)
+    return Sight(now, trends, standing, leads, blind, blurred, outside, *whole)
+
+
+async def long_squares(strips: Strips, long: float, exposure: float) -> tuple[float, float]:
+    """The sum of the squared lengths that are over `long`, and the deviation of its noise.
+
+    A new crowd of long rows adds to it in full, and one number has far less noise than a matrix.
+    """
+    most = strips.shape.longest**2
+
+    def part(_: int, sizes: Array) -> Array:
+        return np.asarray(np.square(sizes[:, :1]) * (sizes[:, :1] > long) / most)
+
+    parts = mapped(1, part, strips.lines.sizes)
+    sums = bounded.vectors(strips.site, strips.name("long squares"), strips.shards, parts)
+    exposure = min(exposure, _LENGTHS_MU_SQUARED / strips.outlet.breadth)
+    ((total,),), deviation, _ = await strips.outlet.small("variance", sums, exposure)
+    return float(total * most), deviation * most
 
 
 def is_comparable(strips: Strips, old: Lookout) -> bool:

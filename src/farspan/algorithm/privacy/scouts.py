@@ -11,6 +11,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import structs
 
 from farspan.algorithm.privacy import bounded, estimate, gram, lookout, passes, shrink, variances
 from farspan.algorithm.privacy.estimate import Estimate, Step
@@ -35,6 +36,8 @@ _LAST_STEPS = 2  # for the last pass, whose noise stays in the result
 _CAPS = 0.15  # of a pass's exposure, for histograms that show a few dozen fans
 _FEW = 50  # fans, which those may miss at the most exposure
 _FEWEST = 20  # fans, which any histogram misses
+_FRAIL = 24  # rows at the bound: a component that a crowd may top without showing in a look
+_LENGTHS = 0.3  # of the first look's exposure then, for the long rows' squares
 _BIAS = 3.0  # as `passes.BIAS`. A trend in a few long rows needs a high cap.
 _LEAST_VALUE = 0.1  # of the weakest component: the least that a scout's step is divided by
 _MOST_PASSES = 5
@@ -63,6 +66,7 @@ class Watch:
     def __init__(self, strips: Strips, probes: Probes, old: Lookout | None, worth: float) -> None:
         self._strips, self._probes, self._worth = strips, probes, worth
         self.kept = old if old and lookout.is_comparable(strips, old) else None
+        self._long_squares: tuple[float, float] | None = None
         self.hidden = np.zeros(0)  # the most that some directions outside may have
 
     async def searched(self, found: Estimate, usual: float, spare: float, close: bool) -> Estimate:
@@ -74,14 +78,17 @@ class Watch:
         if strips.m == strips.job.columns:
             return found
         step, able = min(_STEP_SHARE * spare, _MOST_STEP), strips.job.settings.rounds is None
-        if not close:  # where a few rows at the bound can make a component, that takes more
-            needed = lookout.exposure_to_see(strips, self._weakest(found) / _PLAIN)
-            await self._look(found, max(usual, min(needed, _QUIET_STEPS * step)))
-        if close or (usual < step and self._notable(found)):
+        if not close:
+            await self._first_look(found, usual, step)
+        if close or (
+            usual < step and (self._notable(found) or self._unseen() > self._weakest(found))
+        ):
             await self._look(found, max(usual, step))
         for _ in range(_MOST_SEARCHES if able and step else 0):
             blurred = self.sight.blurred > _BLURRED * self._weakest(found)
-            if not blurred and not any(_is_audible(each, step) for each in self._notable(found)):
+            if not blurred and not any(
+                self._is_findable(each, step) for each in self._notable(found)
+            ):
                 break
             planned = strips.outlet.planned
             sought, found = self.sight.trends, await self._search(found, blurred, step)
@@ -89,7 +96,7 @@ class Watch:
                 break
             spare -= strips.outlet.planned - planned
             step = min(_STEP_SHARE * spare, step)
-        rises = ranked(each.most for each in self.sight.trends if not first)
+        rises = ranked([] if first else [self._unseen(), *(a.most for a in self.sight.trends)])
         self.hidden, self.kept = np.maximum(rises, self.sight.standing), self.kept or self.sight.now
         return found
 
@@ -126,7 +133,9 @@ class Watch:
         trends, weakest = self.sight.trends if self.kept else [], self._weakest(found)
         if not (staying := _staying(sought, trends, before.frame.values[-1])):
             # A rise that scouts can hear may now be a spare that they have displaced.
-            left = [a for a in trends if (a.least if _is_audible(a, step) else a.most) > weakest]
+            left = [
+                a for a in trends if (a.least if self._is_findable(a, step) else a.most) > weakest
+            ]
             self.kept = self.kept if left else self.sight.now
         elif tops:  # so the rest of the trend would add to a component
             _, rest = staying
@@ -142,6 +151,43 @@ class Watch:
         self.sight = await lookout.look(
             self._strips, self._probes, found.frame, self.kept, exposure
         )
+        self._note_long_squares()
+
+    async def _first_look(self, found: Estimate, usual: float, step: float) -> None:
+        """It takes more exposure where a few rows at the bound can make a component."""
+        strips, weakest = self._strips, self._weakest(found)
+        needed = lookout.exposure_to_see(strips, weakest / _PLAIN)
+        exposure = max(usual, min(needed, _QUIET_STEPS * step))
+        share = _LENGTHS if weakest < _FRAIL * strips.shape.longest**2 else 0
+        await self._look(found, (1 - share) * exposure)
+        if share:
+            long = self.sight.now.long * strips.scale
+            self._long_squares = await lookout.long_squares(strips, long, share * exposure)
+            self._note_long_squares()
+
+    def _note_long_squares(self) -> None:
+        if self._long_squares:
+            mean = self._long_squares[0] / (self._strips.n * self._strips.scale**2)
+            self.sight = self.sight._replace(now=structs.replace(self.sight.now, long_squares=mean))
+
+    def _crowd(self, deviations: float) -> float:
+        """What the long rows have gained since the last search, with so much for the noise."""
+        if not self.kept or not self._long_squares:
+            return 0.0
+        (total, deviation), strips = self._long_squares, self._strips
+        before = (self.kept.long_squares or 0) * strips.n * strips.scale**2
+        return total + deviations * deviation - before
+
+    def _unseen(self) -> float:
+        """About the most that a new crowd may have, if it is too small for a look to measure."""
+        is_glimpsed = any(each.rows < _FEWEST for each in self.sight.trends)
+        return self._crowd(2) if is_glimpsed else min(self._crowd(2), self.sight.blind)
+
+    def _is_findable(self, trend: Trend, step: float) -> bool:
+        """A small crowd near the bound would be found only roughly, and no check could tell."""
+        is_heavy = self._crowd(-2) > trend.rows * self._strips.shape.longest**2 / 2
+        is_audible = trend.rows * math.sqrt(_MOST_FANS_STEPS * step) > _AUDIBLE
+        return is_audible and not (is_heavy and trend.rows < _FEWEST)
 
     def _weakest(self, found: Estimate) -> float:
         return float(found.frame.values[self._strips.k - 1])
@@ -202,10 +248,6 @@ def _staying(
         if rest.is_among([whole]) and rest.rise > _STAYING * whole.rise and whole.rise > last_spare:
             return whole, rest
     return None
-
-
-def _is_audible(trend: Trend, step: float) -> bool:
-    return trend.rows * math.sqrt(_MOST_FANS_STEPS * step) > _AUDIBLE
 
 
 async def _refined(
