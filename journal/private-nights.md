@@ -23,7 +23,7 @@ The scouts had two faults. A start on the probes has only 60 / D of a trend, for
 | Further passes keep the order of the directions | Their caps had sunk a trend that was just found. With the residual's shrinking, 1.75% missed became 0.54%. |
 | A search that leaves a third of a strong rise outside is undone unless it found a component, and the rise is priced | A trend on items without lines had been missed by 15% at a cost of 0.4%. |
 | A night counts again if many items without a mass seem to have rows | Over 90% of a trend in 90 rows on new items is found, for 0 to 60%. |
-| A component whose value falls steeply in the check is measured again without a cap | With 15 or 18 new rows at the bound, nights had missed 14% or more, and reported under 3%. They now report 2.5 to 11%, and one of six still fell short, by 0.7 points. |
+| A component whose value falls steeply in the check is measured again without a cap | With 15 or 18 new rows at the bound, nights had missed 14% or more, and reported under 3%. They then reported 2.5 to 11%, and one of six still fell short, by 0.7 points. See the limits. |
 
 On 72 nights of new seeds (chains 21000 to 21023), release 0.5.0 understated 3 and overstated 5, at a mean exposure of 0.135. With these changes but the last, and a new check, none was understated and 5 were overstated, at 0.100.
 
@@ -51,9 +51,13 @@ The spare exposure was gone after about 15 nights, and later nights spent 0.02 e
 ## Limits
 
 - **A few rows cannot be seen.** Noise spreads the eigenvalues of a 60 x 60 matrix as far as a trend in about 10 / mu rows would, and a night's look has a mu of 0.7 to 1.1. Such a trend shows once it has grown, since rises add up until a search.
-  Where a few rows at the bound can make a component, the look takes up to 0.02 of exposure, and sees 12 rows in two draws of three. **The cost does not cover a smaller crowd,** which is an open bug:
-  nine rows were missed by 6.5% at a cost of 0.4%. Assuming twelve in every night's cost would refuse all nights whose eigenvalue k is under twelve rows at the bound.
+  Where a few rows at the bound can make a component, the look takes up to 0.02 of exposure, and sees 12 rows in two draws of three. Nine rows were missed by 6.5% at a cost of 0.4%.
+  Assuming twelve in every cost would refuse quiet nights. So such jobs also release the long rows' sum of squares, whose noise is about one row, and a night prices its rise as one direction.
+  With 6 to 21 new rows, none of 30 nights then broke its bound, though six rows, which cost about 2%, are priced at 5 to 10%. Long rows that leave at the same time can still hide as many new ones.
+  Searching for such a crowd found it only roughly, and 9 of 18 nights understated, so it is now only priced.
 - **A trend that a night cannot search for is priced coarsely.** Sixty probes distort a square by 18%, and on a flat spectrum they tell what the direction had before only to half of the last spare.
   The cost must cover the upper end: one night reported 12% and missed 2.5%. To be within a factor of two, it would need the trend's variance to 5%.
   A pass of its whole exposure has a noise of about 20 rows on each of 1,000 items, against 33 rows on each of the trend's 60.
 - **Small data follows a catalogue only as fast as its budget allows.** The table above ends near 5%.
+
+One bug is open. A trend on new items that the night's counts miss is priced, but not found, since those items have no lines.
