@@ -60,4 +60,5 @@ The spare exposure was gone after about 15 nights, and later nights spent 0.02 e
   A pass of its whole exposure has a noise of about 20 rows on each of 1,000 items, against 33 rows on each of the trend's 60.
 - **Small data follows a catalogue only as fast as its budget allows.** The table above ends near 5%.
 
-One bug is open. A trend on new items that the night's counts miss is priced, but not found, since those items have no lines.
+Two bugs are open. A night without spare exposure can add 0.5 to 0.7 points to its cost for a trend at 0.7 of its last component. Scaling each row's probes to its true length should mend that, and is untried.
+A trend on new items that the night's counts miss is priced, but not found, since those items have no lines.

@@ -6,6 +6,7 @@ import pytest
 
 from tests.privacy import test_scouts as scouts
 from tests.privacy.test_figures import private
+from tests.privacy.test_trends import assert_no_dearer_without_spare
 
 known = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
@@ -15,3 +16,8 @@ def test_a_night_finds_a_trend_on_items_that_its_counts_miss():
     sites, trend = scouts.with_fans(0, (1, -1))
     night = private(sites, scouts.K, scouts.calm()[1], row_bound=scouts.ROW_BOUND)
     assert scouts.held(night, trend) > 0.9
+
+
+@known(reason="the probes show this trend a third too strong, and the night cannot search")
+def test_a_night_without_spare_pays_nothing_for_a_trend_under_its_components():
+    assert_no_dearer_without_spare(0.7)

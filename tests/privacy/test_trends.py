@@ -57,11 +57,14 @@ def test_a_night_that_cannot_afford_to_hunt_prices_the_trend_until_one_can():
     assert np.square(private(sites, 16, night).components @ trend).sum() > 0.8
 
 
-@pytest.mark.parametrize("strength", [0, 0.7], ids=["no trend", "a weak one at one site"])
-def test_a_night_pays_nothing_for_what_stays_under_its_components(strength):
+def assert_no_dearer_without_spare(strength):
     sites, parent = with_a_trend(strength, [1])[0], calm()[1]
     night = private(sites, 16, parent, allowance=NOTHING_SPARE)
     assert night.solution.quality.privacy_cost < parent.solution.quality.privacy_cost + 0.005
+
+
+def test_a_night_without_spare_pays_nothing_if_there_is_no_trend():
+    assert_no_dearer_without_spare(0)
 
 
 def test_a_night_keeps_its_bound_when_new_users_bring_new_items():

@@ -35,9 +35,10 @@ _MOST_FANS_STEPS = 6  # the same, if there are few fans
 _LAST_STEPS = 2  # for the last pass, whose noise stays in the result
 _CAPS = 0.15  # of a pass's exposure, for histograms that show a few dozen fans
 _FEW = 50  # fans, which those may miss at the most exposure
-_FEWEST = 20  # fans, which any histogram misses
+_FEWEST = 30  # fans, which any histogram may miss
 _FRAIL = 24  # rows at the bound: a component that a crowd may top without showing in a look
 _LENGTHS = 0.3  # of the first look's exposure then, for the long rows' squares
+_LIKELY = 2  # deviations of those
 _BIAS = 3.0  # as `passes.BIAS`. A trend in a few long rows needs a high cap.
 _LEAST_VALUE = 0.1  # of the weakest component: the least that a scout's step is divided by
 _MOST_PASSES = 5
@@ -87,7 +88,7 @@ class Watch:
         for _ in range(_MOST_SEARCHES if able and step else 0):
             blurred = self.sight.blurred > _BLURRED * self._weakest(found)
             if not blurred and not any(
-                self._is_findable(each, step) for each in self._notable(found)
+                self._is_findable(each, found, step) for each in self._notable(found)
             ):
                 break
             planned = strips.outlet.planned
@@ -134,7 +135,9 @@ class Watch:
         if not (staying := _staying(sought, trends, before.frame.values[-1])):
             # A rise that scouts can hear may now be a spare that they have displaced.
             left = [
-                a for a in trends if (a.least if self._is_findable(a, step) else a.most) > weakest
+                a
+                for a in trends
+                if (a.least if self._is_findable(a, found, step) else a.most) > weakest
             ]
             self.kept = self.kept if left else self.sight.now
         elif tops:  # so the rest of the trend would add to a component
@@ -170,22 +173,22 @@ class Watch:
             mean = self._long_squares[0] / (self._strips.n * self._strips.scale**2)
             self.sight = self.sight._replace(now=structs.replace(self.sight.now, long_squares=mean))
 
-    def _crowd(self, deviations: float) -> float:
-        """What the long rows have gained since the last search, with so much for the noise."""
+    def _crowd(self) -> float:
+        """About the most that the long rows have gained since the last search."""
         if not self.kept or not self._long_squares:
             return 0.0
         (total, deviation), strips = self._long_squares, self._strips
         before = (self.kept.long_squares or 0) * strips.n * strips.scale**2
-        return total + deviations * deviation - before
+        return float(total + _LIKELY * deviation - before)
 
     def _unseen(self) -> float:
         """About the most that a new crowd may have, if it is too small for a look to measure."""
         is_glimpsed = any(each.rows < _FEWEST for each in self.sight.trends)
-        return self._crowd(2) if is_glimpsed else min(self._crowd(2), self.sight.blind)
+        return self._crowd() if is_glimpsed else min(self._crowd(), self.sight.blind)
 
-    def _is_findable(self, trend: Trend, step: float) -> bool:
+    def _is_findable(self, trend: Trend, found: Estimate, step: float) -> bool:
         """A small crowd near the bound would be found only roughly, and no check could tell."""
-        is_heavy = self._crowd(-2) > trend.rows * self._strips.shape.longest**2 / 2
+        is_heavy = self._crowd() > self._weakest(found)
         is_audible = trend.rows * math.sqrt(_MOST_FANS_STEPS * step) > _AUDIBLE
         return is_audible and not (is_heavy and trend.rows < _FEWEST)
 
