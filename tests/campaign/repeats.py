@@ -1,6 +1,6 @@
 """Long jobs at once on cramped, slow and failing nodes: python -m tests.campaign.repeats.
 
-Each night changes and erases rows, and runs several jobs of different homes under faults. Each must
+Each night changes, erases and expires rows, and runs jobs of several homes under faults. Each must
 have the bits of a twin, which has no faults, ample memory, and loads all its rows anew.
 With --secrets, sites keep their own secrets, so a job is held against its own repeat instead.
 """
@@ -11,9 +11,12 @@ import re
 import sys
 import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
+from datetime import UTC, date, datetime, timedelta
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -23,12 +26,14 @@ from scipy import sparse
 
 from farspan import Client
 from farspan.client.connection import url
+from farspan.client.rows import random_id
 from farspan.errors import Refused
-from farspan.jobs.api import JobRequest
+from farspan.jobs.api import DAY_S, JobRequest
 from farspan.node.status_api import SiteStatus
 from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
-from farspan.specs import LONG_ROW, ModelSpec, SolverSettings
+from farspan.specs import ModelSpec, SolverSettings
+from tests.algorithm.test_lasting import long_rows
 from tests.campaign.patience import HEAL_S, insist
 from tests.campaign.twin import AMPLE_EXPOSURE
 from tests.engine.harness import damage_scratch, same_bits, tastes
@@ -39,21 +44,34 @@ FAULTS = ("kill", "kill", "stop", "pause", "stutter", "slow", "isolate", "wipe",
 EVENTS = "resumes|is slow|has recovered|lost one before its check|has damaged a scratch file;"
 
 
+def counts(random: np.random.Generator, rows: int, columns: int) -> sparse.csr_array:
+    return tastes(rows, columns, 30, seed=random.integers(2**32))
+
+
+def quarters(random: np.random.Generator, rows: int, columns: int) -> sparse.csr_array:
+    """Of either sign, so that some sums cancel. All sums are exact."""
+    matrix = counts(random, rows, columns)
+    matrix.data *= random.choice(np.float32([-0.25, 0.25, 0.5]), matrix.nnz)
+    return matrix
+
+
 class Case(NamedTuple):
     """A dataset with one model of the same name."""
 
     home: str
     rows: int  # at each site
     columns: int
-    length: int
+    draw: Callable[[np.random.Generator, int, int], sparse.csr_array]
     k: int
     settings: SolverSettings = SolverSettings()
+    window_days: int | None = None
 
 
 CASES = {
-    "short": Case("a", 6000, 20_000, 30, 12),
-    "long": Case("b", 2500, 4096, 3 * LONG_ROW, 16),
-    "rounds": Case("c", 3000, 3000, 20, 30, SolverSettings(loss=1e-6)),
+    "short": Case("a", 6000, 20_000, counts, 12),
+    "long": Case("b", 2000, 4096, partial(long_rows, top=3), 8),
+    "rounds": Case("c", 3000, 3000, quarters, 30, SolverSettings(loss=1e-6)),
+    "window": Case("a", 2000, 3000, partial(long_rows, top=1), 3, window_days=6),
 }
 
 
@@ -62,36 +80,44 @@ class Rows:
 
     def __init__(self, case: Case, seed: list[int]) -> None:
         self._case, self._random = case, np.random.default_rng(seed)
-        self._matrix = sparse.csr_array((2 * case.rows, case.columns), dtype=np.float32)
-        self._present, self.erased = np.zeros((2, 2 * case.rows), bool)
+        self._batches: list[tuple[date, str, np.ndarray, sparse.csr_array]] = []
+        self._erased = np.zeros(2 * case.rows, bool)
 
-    def change(self, op: str, count: int) -> Batch:
+    def change(self, op: str, count: int, day: date) -> Batch:
         """Some of the keys are new, and some were erased before."""
-        case, size = self._case, len(self.erased)
-        keys = self._random.choice(size, count, replace=False)
-        new = tastes(count, case.columns, case.length, seed=self._random.integers(2**32))
+        keys = self._random.choice(len(self._erased), count, replace=False)
         if op == "erase":
-            self.erased[keys], new = True, sparse.csr_array(new.shape)
-        self._present[keys] = True
-        kept = ~np.isin(np.arange(size), keys) | (op == "add")
-        spread = sparse.csr_array((np.ones(count), (keys, np.arange(count))), (size, count))
-        self._matrix = sparse.csr_array(self._matrix * kept[:, None] + spread @ new)
+            self._erased[keys] = True
+            return Batch.erasing(_names(keys))
+        new = self._case.draw(self._random, count, self._case.columns)
+        self._batches.append((day, op, keys, new))
         return Batch.from_matrix(_names(keys), new, op)
 
-    def whole(self) -> Batch:
-        keys = np.flatnonzero(self._present & ~self.erased)
-        return Batch.from_matrix(_names(keys), self._matrix[keys])
+    def on(self, today: date) -> tuple[list[str], sparse.csr_array]:
+        """With a window, a row is the sum of its days, and `replace` sets only one day's part."""
+        size, window_days = len(self._erased), self._case.window_days
+        parts = defaultdict(lambda: sparse.csr_array((size, self._case.columns)))
+        present = np.zeros(size, bool)
+        for day, op, keys, new in self._batches:
+            if (age := (today - day).days if window_days else 0) <= (window_days or 0):
+                kept = ~np.isin(np.arange(size), keys) | (op == "add")
+                spread = sparse.eye_array(size, format="csc")[:, keys]
+                parts[age] = sparse.csr_array(parts[age] * kept[:, None] + spread @ new)
+                present[keys] = True
+        keys = np.flatnonzero(present & ~self._erased)
+        return _names(keys), sum(parts.values())[keys]
 
 
 def _names(keys: np.ndarray) -> list[str]:
     return [f"person-{key:06}" for key in keys]
 
 
-def declare(federation: Federation) -> dict[str, Client]:
+def declare(federation: Federation, windows: bool = True) -> dict[str, Client]:
     clients = {site: Client(federation.connect(site)) for site in SITES}
     for name, case in CASES.items():
         home = clients[case.home]
-        home.rows.create_dataset(name, columns=case.columns)
+        window_days = case.window_days if windows else None
+        home.rows.create_dataset(name, columns=case.columns, window_days=window_days)
         home.jobs.create_model(ModelSpec(name=name, dataset=name, k=case.k, max_privacy_cost=1))
         home.jobs.wait_declared(name)
     return clients
@@ -105,6 +131,10 @@ class Storm:
         self._chances = {site: random.Random(f"{seed} {site}") for site in SITES}
         self._kinds = FAULTS + ("damage", "damage and kill") * 2 * damage
         self.tally = Counter[str]()
+
+    def set_clocks(self, ahead_s: float) -> None:
+        for site in SITES:
+            self._federation.skew_clock(site, None, ahead_s)
 
     @contextmanager
     def raging(self, most: int):
@@ -162,6 +192,11 @@ def _is_mended(client: Client) -> bool:
     return not short and all(version.copies >= 2 for version in versions)
 
 
+def _has_erased(client: Client, name: str) -> bool:
+    erasures = client.rows.holdings(name).erasures
+    return all(erasure.rewritten and not erasure.waiting_for for erasure in erasures)
+
+
 def run(clients: dict[str, Client], request: JobRequest, job: str):
     jobs = clients[CASES[request.model].home].jobs
     insist(f"the submission of {job}", lambda: jobs.submit(request, job))
@@ -175,6 +210,16 @@ def spent(clients: dict[str, Client]) -> np.ndarray:
     return np.array([status.datasets[0].exposure.spent for status in statuses])
 
 
+def metric(client: Client, name: str) -> Counter[str]:
+    """By label and node."""
+    total = Counter[str]()
+    for address in client.connection.addresses:
+        text = client.connection.request("GET", "/metrics", address=address).body.decode()
+        for label, value in re.findall(rf'farspan_{name}{{.*"(.*)"}} (.*)', text):
+            total[f"{label} at {address}"] = int(float(value))
+    return total
+
+
 class Nights:
     def __init__(self, clients, twins, storm: Storm, options: argparse.Namespace) -> None:
         self._clients, self._twins, self._storm, self._options = clients, twins, storm, options
@@ -183,30 +228,58 @@ class Nights:
             for index, (name, case) in enumerate(CASES.items())
             for site in SITES
         }
+        self._first_day = self._today = datetime.now(UTC).date()
         self._parents = dict.fromkeys(CASES, "none")
         self._chance = random.Random(options.seed)
         self.tally = Counter[str]()
 
     def run(self, night: int) -> list[str]:
         """Returns the findings."""
+        self._today = self._first_day + timedelta(night)
+        self._storm.set_clocks(night * DAY_S)
         with ThreadPoolExecutor(len(CASES)) as pool:
-            with self._storm.raging(most=3):
+            with self._storm.raging(most=self._chance.choice([1, 3])):
                 statuses = list(pool.map(self._load_and_fit, CASES, [night] * len(CASES)))
             self.tally.update(status.state for status in statuses)
             before = spent(self._clients) if self._options.secrets else None
             findings = list(filter(None, pool.map(self._judge, statuses)))
         if before is not None and (spent(self._clients) != before).any():
             findings.append(f"repeats took the exposure from {before} to {spent(self._clients)}")
+        for site in SITES:
+            if night == self._options.nights - 1:
+                findings += self._erase_from_tiles(site, 0.99)
+            elif self._chance.random() < 0.5:
+                findings += self._erase_from_tiles(site, 0.03)
         return findings
 
+    def _erase_from_tiles(self, site: str, share: float) -> Iterator[str]:
+        """Once an erasure is done, each node's tiles have shrunk, to at most the rows left."""
+        client, names = self._clients[site], ("long", "window")
+        before = metric(client, "tile_rows_kept")
+        for name in names:
+            count = int(2 * CASES[name].rows * share)
+            self._send(name, site, "erase", count, self._today, erase_within_s=4)
+        for name in names:
+            insist("the erasure's end", partial(_has_erased, client, name))
+        left = sum(len(self._rows[name, site].on(self._today)[0]) for name in names)
+        self.tally["caches that met an erasure"] += len(+before)
+        for cache, kept in (+metric(client, "tile_rows_kept")).items():
+            if kept > min(left, before[cache] - 1):
+                yield f"the tiles {cache} of site {site} have {kept} rows, and {left} are left"
+
+    def _send(self, name: str, site: str, op: str, count: int, day: date, **options) -> None:
+        batch, batch_id = self._rows[name, site].change(op, count, day), random_id(op)
+        if CASES[name].window_days and op != "erase":
+            options["day"] = day
+        insist("a batch", partial(self._clients[site].rows.put, name, batch_id, batch, **options))
+
     def _load_and_fit(self, name: str, night: int):
-        size = CASES[name].rows
+        size, days = CASES[name].rows, CASES[name].window_days or 0
         for site in SITES:
-            ops = self._chance.sample(["replace", "add", "erase"], self._chance.randint(0, 3))
-            changes = [(op, self._chance.choice([2, size // 30])) for op in ops]
-            for op, count in changes if night else [("replace", size)]:
-                batch, rows = self._rows[name, site].change(op, count), self._clients[site].rows
-                insist("a batch", lambda: rows.put(name, f"{op}{night}", batch))  # noqa: B023
+            for age in reversed(range(bool(days) if night else days + 1)):
+                self._send(name, site, "add", size // (days + 1), self._today - timedelta(age))
+            for op in self._chance.sample(["replace", "add", "erase"], self._chance.randint(0, 3)):
+                self._send(name, site, op, self._chance.choice([2, size // 30]), self._today)
         settings, warm = CASES[name].settings, self._chance.random() < 0.7
         request = JobRequest(model=name, settings=settings, parent=self._parents[name], warm=warm)
         return run(self._clients, request, f"{name}{night}")
@@ -221,7 +294,8 @@ class Nights:
             return None if excused else f"{job} was {status.state}: {status.reason}"
         self._parents[name] = status.version
         for site, twin in self._twins.items():
-            twin.rows.put(name, job, self._rows[name, site].whole(), full_from=job)
+            whole = Batch.from_matrix(*self._rows[name, site].on(self._today))
+            twin.rows.put(name, job, whole, full_from=job)
         request = status.request
         if self._twins and self._options.policy != "open":
             request = replace(request, allowance=status.plan.allowance)
@@ -256,12 +330,14 @@ def main() -> int:
         if not options.secrets:
             settings |= {"threads": 1, "exposure_limit": AMPLE_EXPOSURE}
             calm = stack.enter_context(Federation(options.folder / "twin", SITES, **settings))
-            twins = declare(calm)
+            twins = declare(calm, windows=False)
         storm = Storm(sites, options.seed, options.damage)
         nights = Nights(clients, twins, storm, options)
         for night in range(options.nights):
             findings += (new := nights.run(night))
-            print(f"night {night}: {'; '.join(new) or 'kept'}", flush=True)
+            counters = (metric(client, "tile_rows_total") for client in clients.values())
+            reused = sum(rows for each in counters for how, rows in each.items() if "reused" in how)
+            print(f"night {night}: {'; '.join(new) or 'kept'} ({reused} rows reused)", flush=True)
         logs = (sites.log_file(site, node) for site in SITES for node in sites.nodes(site))
         events = Counter(re.findall(EVENTS, "".join(log.read_text() for log in logs)))
         print(f"jobs: {dict(nights.tally)}\nfaults: {dict(storm.tally)}\nlogged: {dict(events)}")
