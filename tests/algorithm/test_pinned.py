@@ -28,11 +28,11 @@ from tests.engine.harness import Run
 PINNED = {  # cold, then warm
     "crowded": ["4e5cd2e4bf164090", "03702521f19e6b76"],
     "crowded binary": ["63a29b37079ab922", "f02054eff7fc5fe4"],
-    "crowded private": ["f02a4ed3839f3d9c", "e04263c0b067f569"],
+    "crowded private": ["e6a36076375f786d", "dedcca251c27d31b"],
     "thin": ["af3d8d8b8501295d", "7b65c28de2edf0a1"],
-    "thin private": ["6dba26ec107a3bb3", "430b791d6c78d324"],
+    "thin private": ["79bd538d5958e17a", "b40d7c1a0b1634a5"],
     "thin wide": ["69f5918423ff69e2", "cbe7fe1c07764deb"],
-    "thin wide private": ["9ebbe0ba5086a3e0", "d2c0d20b6722da61"],
+    "thin wide private": ["d66b84e8e28a3205", "dc63fb8eb1a62506"],
 }
 NEW_ROWS = 60
 SETTINGS = SolverSettings(max_privacy_cost=1)
