@@ -81,6 +81,7 @@ Twelve scripts once showed faults at the border. We ran them again on real nodes
 ## Limits
 
 - The four constants were set by the search on two sets. They prove nothing, and a better search may find more. Only `epsilon` is a guarantee.
+- Whole rows of 2 to 4 items are among Gowalla's guesses more often than held-out ones. The search does not say which guesses are right. We have not checked whether the same few rows recur, or whether they do when held out.
 - Draws on one run share its directions, so they are not independent.
 - Noise gives a line to about 3% of the items of one row in a first job, and to more in a job with less exposure. The count itself shows a row by 0.4 deviations.
 - An item that dwindles to a few rows keeps its line until it has left or a cold job runs. So do the items of a version of 0.5.0.
