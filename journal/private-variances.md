@@ -79,7 +79,9 @@ Three faults are open. In every such run that was looked at, `variance_error` wa
 - A night can lose half or more of a variance that lies in ten rows. Its raised try has too little exposure to overrule the one that cut them. Taking the raised try wherever a value had fallen
   brought the median from 74% to 31%, but made others 3 to 9 times too high. A mu squared of 20, from spare exposure, would leave a deviation of about 4%.
 - If a first job misses such a spike, the minute variance of the component that takes its place can be 20 times too high.
-- A night that starts with raised caps can drown all its variances. In case 302 they were a median of 7 times off. Starting again, as a first job does, understated the cost of two nights with a crowd.
+- A night that starts with raised caps can drown all its variances. In case 302 they were a median of 7 times off.
+  Starting again, as a first job does, at first understated the cost of two nights with a crowd. Nights now price a crowd by the long rows' squares, so they start again too.
+  That became necessary when new noise made the weak variances beside incomes 100,000 times too high. Case 302 was not measured again.
 
 ## Limits
 

@@ -35,6 +35,7 @@ _SPARE = 0.3  # of the spare exposure, for further passes
 _WIDE = 0.005, 0
 _CROWDS = 0.01, 0
 _MOST_MERGE_NOISE = 0.3  # of the weakest spare, on a Gram matrix without a cap
+_WORTHWHILE_NOISE = 0.05  # the same, of a suspect that is worth scrambling the weakest directions
 _CHECK_SPARE = 0.9, 0.2  # the same, for a check that its noise leaves in doubt
 _MOST_CHECK = 0.35
 _DOUBT = 3e-4, 8e-4  # about the cost, for which a check spends more
@@ -211,7 +212,8 @@ class Course:
         values = estimate.floored(strips, found.values, strips.k)
         is_even = strips.survey.value_bound < 2 * strips.survey.usual_value
         noise = strips.shape.longest**2 / (2 * math.sqrt(look * self.outlet.breadth))
-        is_able = self.spare > look and noise < _MOST_MERGE_NOISE * values[-1]
+        most = max(_MOST_MERGE_NOISE * values[-1], _WORTHWHILE_NOISE * suspects.least.max())
+        is_able = self.spare > look and noise < most
         if is_able and suspects.may_enter(values[strips.k - 1], values[-1], is_even):
             own = suspects.frame.values.clip(values[-1])
             old = await self.watch.admitted(old, suspects.frame.w, own, look)

@@ -147,7 +147,7 @@ async def _tries(strips: Strips, frame: Frame, centre: Array, budget: Budget) ->
         tries.append(seen)
         values, margins = seen.values[:-1].clip(0), _SURE * seen.deviations[:-1]
         is_drowned = 2 * np.count_nonzero((values < margins)[components]) > len(components)
-        if starts_wide and len(tries) == 1 and is_drowned:
+        if budget.has_crowd and len(tries) == 1 and is_drowned:
             # Usual caps come first then, and this try overrules them where it surely differs.
             rest = budget._replace(most=end - outlet.planned, has_crowd=False)
             return [*await _tries(strips, frame, centre, rest), seen]
