@@ -51,7 +51,7 @@ Lifting the cap whenever it showed any failed: on long rows of ones, the noise t
 | **An edge of 2.5 residuals times the flatness** | 3 understated, all by wide items; median 1.16 with the probes' margin |
 | Each residual matched against the probes' Gram matrix | 11 understated for 14, and more overstated. Its deviation is a tenth to a third of a value. |
 
-The 2.5 is the one fitted number that is left in the cost. It replaces eight.
+The 2.5 is fitted, and so are the two margins that [new seeds](#what-new-seeds-showed) called for. They replace about ten fitted numbers.
 
 A strong direction that is wholly missing shows in the third moment of the probes' Gram matrix, and Hoelder's inequality bounds it. Without that term 16 jobs were understated, and with it 4.
 That matrix's eigenvalues failed as a test: on 100 columns their spread is skewed, and most cheap jobs got a false trend.
@@ -68,6 +68,20 @@ That matrix's eigenvalues failed as a test: on 100 columns their spread is skewe
 ## Spares
 
 On the campaign's rows at an exposure of 1, a job with k = 8 missed 2.9% and reported 1.5% with two spares, and 0.97% and 1.2% with eight. At k = 24 it missed 3.1% and 1.9%. More passes with two spares did not mend it.
+
+## What new seeds showed
+
+Of the first 242 jobs on new seeds, 2 committed outside their bound. Further checks found the other faults here.
+
+| fault | change |
+| --- | --- |
+| Copied rows made a direction of 1.07 times the weakest component, in no residual: 1.27% missed for 0.72% reported | A Gram matrix of the rows with very many entries alone, in which it stands out |
+| The variances' cap cut a wide item to half, and so demoted it: 0.83% for 0.34% | Higher caps after a merge, and the merge's own values as rivals |
+| Several jobs reported 0.55 to 0.7 of their miss | 15% more on the squared residuals, and an edge that allows for 1.5 large values. That refuses a few more cheap jobs on flat spectra. |
+| A night that had lost a component, or 40% of its rows, kept its parent's cost | Only a quiet night leans on its parent, and never so far that the check's high end is outside the bound |
+| The merge without a cap scrambled jobs with little exposure (21% missed became 64%), and mixed components on rows of ones | It is skipped if its noise is over 0.3 of the weakest spare, and on even values unless an item surely tops a component |
+
+Dear jobs can still understate their cost, mostly on flat spectra. Measuring the spares' residuals is the next thing to try: in several understated jobs, the missing direction showed most in a spare's.
 
 ## The forecast
 
