@@ -1,0 +1,337 @@
+# The design journal
+
+Each entry gives a problem, the options that were tried with their figures, and the choice. An entry describes the code of its time, and [the docs](../README.md#documentation) describe today's.
+Under each subject, the decisions come first, and then the bugs that shaped them.
+
+## The open solver
+
+- [Why the solver is a merged start and accelerated EM](solver-design.md)
+- [One loop over lazy parts](one-loop.md)
+- [Knowing when to stop](stop-rule.md)
+- [Warm starts](warm-starts.md)
+- [Spending fewer rounds and bits](rounds-and-bits.md)
+- [Flat spectra](flat-spectra.md)
+- [Dominant directions](dominant-directions.md)
+- [The moments in bands](moments-in-bands.md)
+
+<details><summary>Bugs</summary>
+
+- [Shuffled items passed the gate, and `textbook` missed a direction](bug-drift-and-textbook.md)
+- [Open jobs committed garbage](bug-garbage-from-a-growing-mix.md)
+
+</details>
+
+## Speed and size
+
+- [Speed on one machine](speed.md)
+- [The sparse kernel](sparse-kernel.md)
+- [Products with a narrow dense side](integer-products.md)
+- [Making a pass cheaper on the new engine](narrow-passes.md)
+- [Products on short shards](short-shards.md)
+- [A grid for one product only](grid.md)
+- [Tiles that stay from night to night](lasting-tiles.md)
+- [The products on a GPU](gpu.md)
+- [The lossy codec](lossy-codec.md)
+- [A critical path that is carried along, not reconstructed](critical-path.md)
+- [A cheap private night](private-speed.md)
+- [Running 40M x 8M x 200](full-shape.md)
+- [The new engine at full width, thin and at a true 1% fill](true-fill.md)
+- [Planning a job without delaying it](job-planning.md)
+- [One memory budget for jobs that run together](jobs-at-once.md)
+- [`farspan fit` without nodes](fit-without-nodes.md)
+- [Checksums of scratch files](scratch-checksums.md)
+
+<details><summary>Bugs</summary>
+
+- [A loader could keep a row's old entries in use](bug-crafted-digest.md)
+- [Damage to the tiles that last between jobs gave wrong versions](bug-damaged-tiles.md)
+- [A job lacked rows when digests were cached during a compaction](bug-short-listing.md)
+
+</details>
+
+## What leaves a private site
+
+- [One way out for a private site](one-release.md)
+- [Bounded rows, noise and masks](privacy-noise.md)
+- [The noise, and its accountant](gaussian-noise.md)
+- [How far the guards go](privacy-guards.md)
+- [Single rows in the lines of rare items](short-rows.md)
+- [Searches for single rows, before and after](searches-of-single-rows.md)
+
+<details><summary>Bugs</summary>
+
+- [Rows could be read off `variance`](bug-heavy-row-in-the-probes.md)
+- [The single sums name the item of a large row](bug-large-row-named-by-its-sums.md)
+- [A trend's marks gave away a long row's own items](bug-own-items-in-marks.md)
+- [Whole rows could be read off the small messages](bug-rows-in-small-messages.md)
+- [Messages showed more than was paid for](bug-shown-beyond-the-books.md)
+
+</details>
+
+## The privacy budget
+
+- [The exposure budget's books](exposure-budget.md)
+- [One ledger, with two limits](one-ledger.md)
+
+<details><summary>Bugs</summary>
+
+- [The same rows got a fresh budget under another name or day](bug-budget-by-name.md)
+- [Exposure was spent unasked, and refunded by a restore](bug-exposure-spent-unasked.md)
+- [A restore refunded exposure after jobs that another site had refused](bug-refund-after-refused-jobs.md)
+- [A repeat got other bits after a renewal](bug-repeat-after-a-renewal.md)
+
+</details>
+
+## The accuracy of private jobs
+
+- [What a private job costs](private-cost.md)
+- [How a private night finds what has changed](private-nights.md)
+- [A private job's variances](private-variances.md)
+- [Accuracy and ratings of small private jobs](small-private-jobs.md)
+- [Items that no row has](items-that-leave.md)
+
+<details><summary>Bugs</summary>
+
+- [False ratings, variances and shares under `private`](bug-false-private-figures.md)
+- [A few heavy listeners raise the reported cost far above the true one](bug-heavy-listeners-overpriced.md)
+- [A private IDF job's result followed how files were packed](bug-idf-followed-packing.md)
+- [A private night gave rare items too low an IDF](bug-idf-of-nights.md)
+- [Items that had left the rows stayed in warm private versions](bug-items-that-left.md)
+- [A trend shows late or never where noise drowns most items](bug-late-trends.md)
+- [What outsized rows hide was priced too low](bug-lone-row-under-a-component.md)
+- [Noisy jobs understated what near ties cost](bug-misjudged-near-ties.md)
+- [The first private night spoilt a wide model](bug-nights-that-changed-loops.md)
+- [A noisy trace clipped privacy's cost, and the mean was noise](bug-noisy-trace.md)
+- [`variance_error` and `mean_noise` left out what bounding takes](bug-outsized-rows-figures.md)
+- [Overrated items under `private`](bug-overrated-items.md)
+- [A night on a wide catalogue overstated its cost](bug-price-of-wide-nights.md)
+- [High ratings for lines of wrong components](bug-ratings-of-wrong-components.md)
+- [A private night neither priced nor found a trend whose signs cancel](bug-trend-whose-signs-cancel.md)
+- [A night's `total_variance` was a thousand times off](bug-uncentred-nights.md)
+- [Privacy's cost was understated](bug-understated-cost.md)
+
+</details>
+
+## Loads
+
+- [A load is declared, and commits at once](declared-loads.md)
+- [A loader that declares, and infers nothing](declared-loader.md)
+- [Sort a load on the loader's disk before sending any of it](loading.md)
+- [Know a load by its lines, and keep what cannot be loaded yet](reruns.md)
+- [Old rules run only until one entry](upgrading-the-rows-table.md)
+- [The check of declared loads](check-of-declared-loads.md)
+
+<details><summary>Bugs</summary>
+
+- [A correction dropped a program's batches](bug-a-program-s-batches.md)
+- [`add` missed an earlier load that was far larger, or far smaller](bug-added-among-many.md)
+- [`add` counted lines again that an earlier release had added](bug-additions-of-earlier-releases.md)
+- [One busy user stopped a load half way](bug-busy-user.md)
+- [Corrections and overlapping loads destroyed acknowledged rows](bug-corrections-undo-other-loads.md)
+- [A forgotten receipt was taken for none](bug-forgotten-receipts.md)
+- [`--full` after the same correction without it kept rows that the load lacks](bug-full-after-a-correction.md)
+- [`add` counted old lines again, or could not be finished](bug-grown-input.md)
+- [One load stopped a half-upgraded site](bug-half-upgraded-site.md)
+- [The newest load could not be corrected after 12 hours](bug-late-correction.md)
+- [Four open bugs of loads and erasures that are run again](bug-open-repeats.md)
+- [nightly.sh sealed half of a night](bug-quiet-night-sealed-half-a-load.md)
+- [A harmless rerun made a later deletion a loss](bug-repeat-untold.md)
+- [Following the site's advice undid later loads](bug-repeats-that-undid-loads.md)
+- [A load that another had overlapped did nothing when it was run again](bug-rerun-after-an-overlap.md)
+- [A sealed job took half of a load](bug-seal-of-half-a-load.md)
+- [Segments without a common user add up against a smaller dataset](bug-segments-add-up-against-a-smaller-dataset.md)
+- [A run that was held up put its withdrawn export back](bug-stale-run-corrected-a-newer-one.md)
+
+</details>
+
+## Input files
+
+- [Exports that are not the table](exports.md)
+
+<details><summary>Bugs</summary>
+
+- [A failed partition, and six more inputs, were taken without a word](bug-doubtful-input.md)
+- [Parts of an input were misread, and a night waited for nothing](bug-doubtful-parts.md)
+- [A folder that was swapped while it was listed loaded in part](bug-folder-swapped-while-listed.md)
+- [A header with digits was read as data](bug-header-with-digits.md)
+- [DuckDB's unfinished file was loaded, and parts in a locale's order](bug-names-of-parts.md)
+- [Part of an export loaded as all of it](bug-part-of-an-export.md)
+- [More input that loaded as other rows](bug-quiet-misreads.md)
+- [Files that were misread with exit 0](bug-silent-misreads.md)
+- [Sound files were refused, and an outage was no reason to retry](bug-sound-files-refused.md)
+- [Users and items changed places](bug-swapped-users-and-items.md)
+- [A sorted table's file, and three lesser faults](bug-two-readings-left.md)
+
+</details>
+
+## Erasures
+
+- [An erased key stays out until it is readmitted](erased-until-readmitted.md)
+- [A restored site repeats its erasures before it resumes](lost-erasures.md)
+
+<details><summary>Bugs</summary>
+
+- [A copied or compacted file brought an erased user back](bug-copied-files-undid-erasures.md)
+- [An erasure's day let erased users back in, or barred newer lines](bug-days-of-erasures.md)
+- [Erased rows came back with an old disk or an undated file](bug-erased-rows-return.md)
+- [An erasure was "done" while a node that was off had the row](bug-erasure-crowded-out.md)
+- [An erasure was "done" while the row was on two disks](bug-erasure-during-full-load.md)
+- [Erasures were forgotten, or had the wrong day](bug-erasures-forgotten.md)
+- [Old files brought an erased user back](bug-old-files-undid-erasures.md)
+- [A load that 0.1.0 had begun brought erased users back](bug-resumed-load-of-0.1.0.md)
+- [A job's scratch kept erased rows, and one stalled read stopped jobs and erasures](bug-rows-that-outlast-an-erasure.md)
+
+</details>
+
+## Stored rows and datasets
+
+- [How rows are stored](row-storage.md)
+- [Packing rows](row-packing.md)
+- [Zones and a third copy](zones.md)
+- [Deleting a dataset needs every site](deleting-a-dataset.md)
+
+<details><summary>Bugs</summary>
+
+- [Damage was guessed, and a loss shown as made good too early](bug-damage-guessed.md)
+- [A catalogue above the daily byte limit held up every later declaration](bug-declaration-above-the-daily-limit.md)
+- [A deletion took rows and models that its owner had not seen](bug-deletion-misses-rows-and-models.md)
+- [One column was different items at two sites](bug-forked-catalogue.md)
+- [A full site could not erase or expire, and a node that was down counted as a loss](bug-full-disks.md)
+- [A job used up the reserve of full disks, and status missed such a site](bug-job-used-up-the-reserve.md)
+- [A request that its client had given up deleted a newer dataset](bug-late-requests.md)
+- [Loaders and readers mixed up a dataset with an earlier one of its name](bug-names-declared-again.md)
+- [Damage in a file that no job read could go unnoticed for weeks](bug-slow-scrub.md)
+- [A node whose files were empty counted as made good](bug-torn-files-looked-whole.md)
+
+</details>
+
+## Jobs
+
+- [Committing a job across sites](job-commit.md)
+- [Messages are the only checkpoint](replay-engine.md)
+- [Checkpoints inside a job](checkpoints.md)
+- [Slow nodes, hung disks and cuts inside a site](stragglers.md)
+- [Moving work and the lead off a slow machine](slow-machines.md)
+- [The check of slow nodes, turns and refunds](check-of-slow-nodes.md)
+
+<details><summary>Bugs</summary>
+
+- [A version had an item without one site's entries, or without its name](bug-items-added-during-a-job.md)
+- [Jobs that never ended, or ended otherwise at one site](bug-jobs-that-never-ended.md)
+- [A night exited 0, and a later job then brought older rows back](bug-later-job-with-older-rows.md)
+- [A night exited 0, and readers lacked its rows](bug-nights-that-readers-never-got.md)
+- [`--keep-previous-cut` kept the wrong job's cut](bug-previous-cut.md)
+- [`--renew` kept a job that lacked entries whose items were on their way](bug-renewal-and-items-on-their-way.md)
+- [A signal could cost `fit` its earlier result, or go unheeded](bug-signals-during-fit.md)
+- [A waiting job named the wrong site](bug-wrong-site-named.md)
+
+</details>
+
+## The site log and clocks
+
+- [A site log that does not trust its disks](site-log.md)
+- [Scrapes and heartbeats at a large site](large-sites.md)
+- [Whose clock decides](clocks.md)
+
+<details><summary>Bugs</summary>
+
+- [Old rows passed `max_age_s` after one clock had been ahead](bug-age-of-a-version.md)
+- [One node answered from its own old log, clock or settings](bug-answers-from-a-stale-node.md)
+- [One node's clock stopped every job, or refused valid clients](bug-certificates-by-one-clock.md)
+- [A window's job waited while one node was down and another's clock was days off](bug-day-with-a-node-down.md)
+- [A node could never catch up from a large checkpoint](bug-large-checkpoint.md)
+- [A leap of all clocks deleted a window, and a leap of one of two sites held up its jobs](bug-leap-of-all-clocks.md)
+- [One node's clock dated the audit ledger](bug-ledger-dated-by-one-clock.md)
+- [A loader's wrong clock misdated a store's files](bug-loaders-clock.md)
+- [One node's clock placed cutoffs, dated erasures and aged history](bug-one-clock-dates-rows.md)
+- [One site's clocks ended a job, refused a load and made a cut late](bug-one-sites-clocks.md)
+- [A flipped header bit kept a node down, and two hung disks stalled a site](bug-site-log-disks.md)
+- [A running node did not notice that its site log had left the disk](bug-site-log-removed.md)
+
+</details>
+
+## Sites, backups and restores
+
+- [Backup and restore are commands](backup.md)
+- [A site that lost its past](lost-sites.md)
+- [Adding and retiring sites](changing-sites.md)
+
+<details><summary>Bugs</summary>
+
+- [Adding a site deleted or replaced every site's datasets and models](bug-a-site-s-past.md)
+- [A backup that was made during a leap of the clocks is dated too late](bug-backup-made-in-a-leap.md)
+- [A disk from before a restore took its site over](bug-old-disk-after-restore.md)
+- [A loss was dated after the rows that it lost, or listed twice](bug-records-of-losses.md)
+- [A retirement undid a commit, let a rollback through, or came after its withdrawal](bug-retired-homes.md)
+- [After two restores, status named the later backup's time](bug-status-of-two-restores.md)
+- [Restores that nobody noticed, and a consent that came back](bug-unnoticed-restores.md)
+
+</details>
+
+## Links and security
+
+- [One gateway, pulled messages, and a meter that pays first](border.md)
+- [Moving arrays between a site's nodes](transport.md)
+- [Filling a long link from a stock host](filling-links.md)
+- [Relay the TCP stream, and let its ends pay](relays.md)
+- [Waiting is free, and every byte has a payer](waiting-and-the-cap.md)
+- [Who a certificate speaks for](identity.md)
+- [Bounding the memory of requests](request-memory.md)
+
+<details><summary>Bugs</summary>
+
+- [A connection could outlive the server that accepted it](bug-connections-outlive-their-server.md)
+- [The audit ledger lost copies in a drain, after a failed sync, and to a flipped bit](bug-ledger-copies.md)
+- [A job was refused below its byte cap](bug-refused-below-the-cap.md)
+- [A job whose id had been used before passed its byte cap](bug-reused-job-id.md)
+- [Revoked keys worked after a restart, and were still sent to](bug-revoked-keys.md)
+- [Silent connections stayed open, and item names were printed raw](bug-silent-connections-and-raw-names.md)
+- [Three small faults of requests](bug-small-requests.md)
+
+</details>
+
+## Versions and readers
+
+- [Serving versions](serving-versions.md)
+- [Which version is the latest](latest-version.md)
+- [The cost of reading a whole version](whole-version-reads.md)
+- [The reader's distribution, and a model away from its site](reader-distribution.md)
+- [Released clients and later nodes](released-clients.md)
+- [Scores that stay comparable](stable-axes.md)
+- [An index for `recommend`](recommendation-index.md)
+
+<details><summary>Bugs</summary>
+
+- [An export deleted files that it had not written](bug-export-deleted-files.md)
+- [A lost axis went to an unrelated trend, and a falling mean shifted scores](bug-lost-axis.md)
+- [Drift missed a newcomer that just tops a flat spectrum](bug-newcomer-in-drift.md)
+- [Readers' rows were scored wrongly, or not at all](bug-readers-rows.md)
+- [A plain rollback chose a version that had been rolled back before 0.2.0](bug-rollback-to-a-left-version.md)
+- [SIGTERM during an export left no model](bug-signal-during-export.md)
+- [Held-back versions turned good, and "latest" stuck](bug-verdicts-of-versions.md)
+
+</details>
+
+## Scores
+
+- [Scoring a site's own rows](scoring.md)
+- [An anomaly score for three kinds of bot](anomaly-score.md)
+- [A fraud score that ignores length](fraud-score.md)
+- [Held-out figures from one version](evaluation.md)
+- [A site's own vectors for rare items](rare-items.md)
+
+## Operations and testing
+
+- [Running on other people's platforms](platforms.md)
+- [What the status page and the report say under faults](status-page.md)
+- [One proxy process for all links, and nodes forked from one parent](simulator.md)
+- [Checking the promises from outside](fault-campaign.md)
+- [Changed tests](changed-tests.md)
+- [What the code assumes about its libraries](library-assumptions.md)
+- [A review of the documented limits](limits-review.md)
+
+<details><summary>Bugs</summary>
+
+- [Tests were eased after they failed](bug-eased-tests.md)
+
+</details>
