@@ -16,10 +16,11 @@ from tests.support.waiting import until
 # They recorded neither erased keys nor a load's lines. So their erasures are to be repeated after
 # an upgrade, and their unfinished loads to be corrected.
 FIRST = ("fb59941", "040411f")
+STAGING = ("8391cb7", "a34d072")  # their unfinished loads have saved nothing, and so just go on
 
 
 @pytest.mark.parametrize("years", [-5, 20])
-@pytest.mark.parametrize("release", [*FIRST, "0.2.0", "0.3.0", "0.4.0", "23cf76c"])
+@pytest.mark.parametrize("release", [*FIRST, "0.2.0", "0.3.0", "0.4.0", "23cf76c", *STAGING])
 def test_loads_and_erasures_that_were_under_way_end_right(release, years, tmp_path, monkeypatch):
     monkeypatch.setattr(staging, "BATCH_BYTES", BATCH_BYTES)
     for name, content in files(Path(__file__).parent / "crashed" / f"{release}.tar.xz").items():
@@ -39,7 +40,8 @@ def test_loads_and_erasures_that_were_under_way_end_right(release, years, tmp_pa
             if release in FIRST:
                 options |= {"load_id": client.rows.loads(dataset)[-1].id, "correct": True}
             loaded = client.ingest(dataset, lines(2), **options)
-            assert loaded.corrected and loaded.erased_rows == len(erased)
+            assert loaded.corrected == (release not in STAGING)
+            assert loaded.erased_rows == len(erased)
 
             job = client.jobs.submit(JobRequest(model=dataset)).job
             model = client.model(dataset, client.jobs.wait(job, PATIENCE_S).version)
