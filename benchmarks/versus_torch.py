@@ -1,99 +1,85 @@
-"""Times `farspan fit` and subspace iteration in PyTorch in turn, and checks both answers.
+"""Times `farspan fit` and the fastest pooled peer in turn, and checks both answers in float64.
 
-    python benchmarks/versus_torch.py [OPTIONS OF fit.py] -- --wan none --policy open
+    python benchmarks/versus_torch.py [--peer-python PATH] [OPTIONS OF fit.py] [-- OPTIONS OF FIT]
 
-PyTorch is the fastest peer that we know of. It gets the rows already pooled, in both orders, and
-all cores. It runs at the width and the number of passes that meet the accuracy contract soonest,
-which only the exact answer can tell it. Install `torch` first.
+The peer is pooled_peer.py, whose Python needs `torch`. It gets the same cores, and the rows already
+pooled. It runs at the fastest setting that captures 99.9% of the best variance, which only the
+exact answer can tell it. farspan must keep the whole contract, by default as an open job without
+caps on the links.
 """
 
+import json
+import os
+import subprocess
 import sys
-import time
+import tempfile
+from pathlib import Path
 
 import numpy as np
 import scipy.sparse
-import torch
 from fit import exact_answer, option_parser, run_once, site_files
 
 from farspan.report.accuracy import check
 
-WIDTHS = (1.25, 1.5, 2.0)  # over k
-MOST_PASSES = 60
+LOSS = 1e-3
+FLOAT32_MARGIN = 1e-6  # by which the peer's own sum of variances may be too high
+PEER_ENVIRONMENT = {
+    "OMP_NUM_THREADS": str(len(os.sched_getaffinity(0))),
+    # PyTorch's threads and those of BLAS take turns, so neither may spin while it waits.
+    "OMP_WAIT_POLICY": "passive",
+    "OPENBLAS_THREAD_TIMEOUT": "12",
+    # Freed blocks stay in the heap, which saves their page faults.
+    "MALLOC_MMAP_MAX_": "0",
+    "MALLOC_TRIM_THRESHOLD_": str(2**32),
+}
 
 
-class Peer:
-    def __init__(self, pooled, k):
-        def tensor(a):
-            parts = a.indptr.astype(np.int32), a.indices.astype(np.int32), a.data
-            return torch.sparse_csr_tensor(*map(torch.from_numpy, parts), a.shape)
-
-        self.k, self.x, self.transposed = k, tensor(pooled), tensor(pooled.T.tocsr())
-        self.mean = torch.from_numpy(pooled.mean(axis=0, dtype=np.float64).astype(np.float32))
-
-    def iterates(self, width):
-        """The directions after each pass."""
-        w = torch.randn(len(self.mean), width, generator=torch.Generator().manual_seed(0))
-        while True:
-            y = self.transposed @ self.scores(w)
-            gram = (y.T @ y).double()
-            unit = gram.diag().rsqrt()
-            sizes, axes = torch.linalg.eigh(gram * unit * unit[:, None])
-            yield (w := y @ (unit[:, None] * axes * sizes.clamp(min=1e-7).rsqrt()).float())
-
-    def scores(self, w):
-        return self.x @ w - self.mean @ w
-
-    def answer(self, w):
-        """The components and variances within some directions."""
-        z = self.scores(w)
-        values, axes = (a.flip(-1)[..., : self.k] for a in torch.linalg.eigh((z.T @ z).double()))
-        return (w @ axes.float()).T.numpy(), values.numpy() / (len(z) - 1)
-
-    def timed(self, width, passes):
-        started, iterates = time.perf_counter(), self.iterates(width)
-        for _ in range(passes):
-            w = next(iterates)
-        return self.answer(w), time.perf_counter() - started
+def ask_peer(files, options, *arguments):
+    script = Path(__file__).with_name("pooled_peer.py")
+    command = map(str, [options.peer_python, script, *files, "-k", options.k, *arguments])
+    environment = os.environ | PEER_ENVIRONMENT
+    environment.pop("OPENBLAS_NUM_THREADS", None)
+    return json.loads(subprocess.check_output(list(command), env=environment))
 
 
-def fastest_setting(peer, truth, accuracy):
-    found = []
-    for width in (round(share * peer.k) for share in WIDTHS):
-        for passes, w in zip(range(1, MOST_PASSES), peer.iterates(width), strict=False):
-            answer = peer.answer(w)
-            close = answer[1].sum() > 0.9989 * truth.variances[: peer.k].sum()
-            if close and accuracy(answer).passes:
-                found.append((peer.timed(width, passes)[1], width, passes))
-                break
-    print("PyTorch's seconds, width and passes:", found, flush=True)
-    return min(found)[1:] if found else sys.exit("PyTorch missed the contract at every setting")
+def run_peer(files, options, setting, matrices, truth):
+    """Returns its seconds, and whether it captured enough."""
+    with tempfile.TemporaryDirectory() as folder:
+        out = Path(folder, "answer.npz")
+        seconds = ask_peer(files, options, "--setting", *setting, "--out", out)
+        with np.load(out) as answer:
+            accuracy = check(matrices, answer["components"], answer["variances"], truth.mean, truth)
+    print(f"{seconds:.2f} s for the peer, which {accuracy}", flush=True)
+    return seconds, accuracy.missed <= LOSS
 
 
 def main():
     parser = option_parser(__doc__)
-    parser.set_defaults(rows=400e3, columns=100e3, row_length=100)
+    parser.add_argument("--peer-python", default=sys.executable, help="one that has torch")
+    parser.set_defaults(rows=600e3, columns=300e3, row_length=100, values="binary")
     options = parser.parse_args()
+    options.fit_options = options.fit_options or ["--wan", "none", "--policy", "open"]
     files = site_files(options)
     matrices = [scipy.sparse.load_npz(file) for file in files]
-    pooled = scipy.sparse.vstack(matrices, format="csr", dtype=np.float32)
-    truth, peer = exact_answer(files, matrices, options.k), Peer(pooled, options.k)
-    print(f"{pooled.shape[0]:,} x {pooled.shape[1]:,}, {pooled.nnz:,} entries", flush=True)
-
-    def accuracy(answer):
-        return check([pooled], *answer, truth.mean, truth)
-
-    setting, theirs, ours = fastest_setting(peer, truth, accuracy), [], []
+    truth = exact_answer(files, matrices, options.k)
+    goal = (1 - LOSS + FLOAT32_MARGIN) * truth.variances[: options.k].sum()
+    width, panel, steps = setting = ask_peer(files, options, "--goal", goal)
+    print(
+        f"{sum(matrix.nnz for matrix in matrices):,} entries. The peer takes {steps} steps of "
+        f"{width} directions, {panel} at a time.",
+        flush=True,
+    )
+    theirs, ours = [], []
     for _ in range(options.repeats):
-        answer, peer_s = peer.timed(*setting)
-        print(f"{peer_s:.2f} s for PyTorch", flush=True)
+        peer_s, enough = run_peer(files, options, setting, matrices, truth)
         seconds, right = run_once(files, options)
-        if not right or not accuracy(answer).passes:
-            sys.exit("a result missed the accuracy contract")
+        if not (enough and right):
+            sys.exit("a result was not accurate enough")
         theirs.append(peer_s)
         ours.append(seconds)
     print(
-        f"medians: PyTorch {np.median(theirs):.2f} s, farspan {np.median(ours):.2f} s, "
-        f"{np.median(theirs) / np.median(ours):.2f} times as fast"
+        f"medians: the peer {np.median(theirs):.2f} s, farspan {np.median(ours):.2f} s, "
+        f"{np.median(theirs) / np.median(ours):.2f} times the peer's speed"
     )
 
 
