@@ -1,0 +1,88 @@
+"""What the node processes use during a job, as Linux counts it in /proc."""
+
+import os
+import time
+from collections import Counter
+from contextlib import suppress
+from pathlib import Path
+
+import farspan
+
+
+def node_pids(federation):
+    """Of the nodes that are running."""
+    nodes = [(site, node) for site in federation.sites for node in federation.nodes(site)]
+    return [pid for each in nodes if (pid := federation.state(*each).pid)]
+
+
+def folder_bytes(folder):
+    """A file with several names counts once."""
+    sizes = {}
+    for root, _, names in os.walk(folder):
+        for name in names:
+            with suppress(FileNotFoundError):
+                status = os.stat(os.path.join(root, name))
+                sizes[status.st_ino] = status.st_blocks * 512
+    return sum(sizes.values())
+
+
+def _fields(pid, file):
+    lines = Path(f"/proc/{pid}/{file}").read_text().splitlines()
+    return dict(line.split(":", 1) for line in lines)
+
+
+def _cpu_times(task):
+    """The user's and the system's seconds."""
+    times = Path(f"/proc/{task}/stat").read_text().rpartition(")")[2].split()[11:13]
+    return [int(ticks) / os.sysconf("SC_CLK_TCK") for ticks in times]
+
+
+def cpu_s_by_thread(pids):
+    seconds = Counter()
+    for thread in (each for pid in pids for each in Path(f"/proc/{pid}/task").glob("*")):
+        with suppress(FileNotFoundError, ProcessLookupError):  # it has just ended
+            seconds[int(thread.name)] = sum(_cpu_times(thread.relative_to("/proc")))
+    return seconds
+
+
+def kernels_compiled(since):
+    """A job that is the first to need a kernel compiles it, which spoils that job's time."""
+    cache = Path(os.environ.get("NUMBA_CACHE_DIR") or Path(farspan.__file__).parent)
+    return sum(file.stat().st_mtime >= since for file in cache.rglob("*.nbc"))
+
+
+def _counters(pid):
+    user_s, system_s = _cpu_times(pid)
+    io = _fields(pid, "io")
+    return {
+        "cpu_s": user_s + system_s,
+        "system_s": system_s,
+        "read_bytes": int(io["read_bytes"]),  # from the disk, and not from the page cache
+        "dirtied_bytes": int(io["write_bytes"]),
+        # A file that is deleted before the kernel writes it back never reaches the disk.
+        "written_bytes": int(io["write_bytes"]) - int(io["cancelled_write_bytes"]),
+    }
+
+
+class Meter:
+    """Counts from its construction to the last `sample`. Take one just before a node is killed."""
+
+    def __init__(self, federation):
+        self._federation, self._peaks = federation, Counter()
+        self._first = {pid: _counters(pid) for pid in node_pids(federation)}
+        self._last, self._started = dict(self._first), time.time()
+
+    def sample(self):
+        now = Counter(peak_disk_bytes=folder_bytes(self._federation.folder))
+        for pid in node_pids(self._federation):
+            self._last[pid], status = _counters(pid), _fields(pid, "status")
+            now["peak_resident_bytes"] += 1024 * int(status["VmRSS"].split()[0])
+            now["peak_anonymous_bytes"] += 1024 * int(status["RssAnon"].split()[0])
+        self._peaks |= now
+
+    def totals(self):
+        used = Counter(self._peaks, kernels_compiled=kernels_compiled(self._started))
+        for pid, first in self._first.items():
+            used.update(self._last[pid])
+            used.subtract(first)
+        return dict(used)
