@@ -25,7 +25,7 @@ from real_night.check import Effort
 from real_night.covariance import WEIGHTINGS
 from real_night.jobs import EVENTS, Series
 from real_night.loading import DATASET, load
-from real_night.meter import folder_bytes
+from real_night.meter import Meter, disk_bytes
 from real_night.profiler import py_spy
 from real_night.workload import WINDOW_DAYS, Workload, history_days
 
@@ -128,18 +128,18 @@ def declare(home, options):
         home.jobs.wait_declared(values)
 
 
-def run_nights(federation, options):
+def run_nights(federation, options, meter=Meter):
     """Yields each job's record."""
     workload, today = make_workload(options), datetime.now(UTC).date()
     clients = [Client(federation.connect(site)) for site in federation.sites]
     declare(clients[0], options)
-    models = [Series(federation, clients, values, options) for values in options.values]
+    models = [Series(federation, clients, values, options, meter) for values in options.values]
     for night in range(options.nights + 1):
         started = time.perf_counter()
         load(clients, workload, night, today, options.cores)
         load_s = time.perf_counter() - started
         if not night:
-            print(f"loaded {folder_bytes(federation.folder) / 1e9:.2f} GB in {load_s:.0f} s")
+            print(f"loaded {disk_bytes(federation) / 1e9:.2f} GB in {load_s:.0f} s")
         if night == options.restart:
             for site in federation.sites:
                 federation.restart(site)

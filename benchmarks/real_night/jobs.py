@@ -14,7 +14,7 @@ from farspan.specs import SolverSettings
 
 from .check import Answer, Effort, check
 from .covariance import Covariance
-from .meter import Meter, folder_bytes, node_pids
+from .meter import disk_bytes, node_pids
 from .profiler import Profiler
 
 EVENTS = "viral", "creep", "bots", "erase", "restart", "kill"
@@ -27,9 +27,9 @@ MAX_IDF_ERROR = 1e-6
 class Series:
     """One model's cold job and nights. `records` has a plain dictionary for each."""
 
-    def __init__(self, federation, clients, model, options):
+    def __init__(self, federation, clients, model, options, meter):
         self._federation, self._clients = federation, clients
-        self._model, self._options = model, options
+        self._model, self._options, self._meter = model, options, meter
         self.records = []
 
     def run(self, workload, night):
@@ -44,7 +44,7 @@ class Series:
         profiler = options.profile and Profiler(node_pids(federation), options.profile / name)
         with profiler or nullcontext():
             status, meter = self._timed(request, self._kill_s() if "kill" in events else None)
-        record |= meter.totals() | {"disk_bytes": folder_bytes(federation.folder)}
+        record |= meter.totals() | {"disk_bytes": disk_bytes(federation)}
         if profiler:
             profiler.write(record["cpu_s"])
 
@@ -68,7 +68,7 @@ class Series:
     def _timed(self, request, kill_s=None):
         """After `kill_s`, a node of the largest site is killed, and it stays down."""
         federation, jobs = self._federation, self._clients[0].jobs
-        victim, meter = kill_s and self._victim(), Meter(federation)
+        victim, meter = kill_s and self._victim(), self._meter(federation)
         job, started = jobs.submit(request).job, time.monotonic()
         with ThreadPoolExecutor(1) as pool:
             ending = pool.submit(jobs.wait, job)

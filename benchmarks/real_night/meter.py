@@ -15,14 +15,19 @@ def node_pids(federation):
     return [pid for each in nodes if (pid := federation.state(*each).pid)]
 
 
-def folder_bytes(folder):
-    """A file with several names counts once."""
-    sizes = {}
-    for root, _, names in os.walk(folder):
-        for name in names:
+def disk_bytes(federation):
+    """Each file counts once. Scratch files have no names, and show only as open descriptors."""
+    folder, sizes = federation.folder.resolve(), {}
+    files = [os.path.join(root, name) for root, _, names in os.walk(folder) for name in names]
+    for pid in node_pids(federation):
+        for descriptor in Path(f"/proc/{pid}/fd").iterdir():
             with suppress(FileNotFoundError):
-                status = os.stat(os.path.join(root, name))
-                sizes[status.st_ino] = status.st_blocks * 512
+                if os.readlink(descriptor).startswith(f"{folder}/"):
+                    files.append(descriptor)
+    for file in files:
+        with suppress(FileNotFoundError):
+            status = os.stat(file)
+            sizes[status.st_dev, status.st_ino] = status.st_blocks * 512
     return sum(sizes.values())
 
 
@@ -73,7 +78,7 @@ class Meter:
         self._last, self._started = dict(self._first), time.time()
 
     def sample(self):
-        now = Counter(peak_disk_bytes=folder_bytes(self._federation.folder))
+        now = Counter(peak_disk_bytes=disk_bytes(self._federation))
         for pid in node_pids(self._federation):
             self._last[pid], status = _counters(pid), _fields(pid, "status")
             now["peak_resident_bytes"] += 1024 * int(status["VmRSS"].split()[0])
