@@ -2,7 +2,7 @@
 
 python benchmarks/jobs_at_once.py [--budget-mib N] [--rows N] [--columns N] [--k K]
 
-It samples anonymous resident memory, so mapped scratch files do not count.
+It samples anonymous resident memory, so the libraries do not count.
 """
 
 import argparse

@@ -1,65 +1,82 @@
 # Checksums of scratch files
 
+A node reads its scratch files into memory, and checks them there before any use. Up to release 0.6.0 it mapped them, and checked them afterwards.
+This entry has both designs.
+
 ## The problem
 
-Beyond its memory budget, a node keeps a job's arrays in mapped files. Only the tiles that last between jobs had a checksum, and only the next job looked at it.
-So a disk that damaged a file while a job ran could change the committed version, and nothing said so. An expected-failure test showed it: one byte written into a spilled file came back from `Scratch.get`.
+Beyond its memory budget, a node keeps a job's arrays on disk. At first only the tiles that last between jobs had a checksum, so a disk that damaged a file
+while a job ran could change the committed version, and nothing said so.
 
-A checksum alone does not end this. Arrays are mapped, so a kernel reads the disk at any time, and what it made has soon spread to other nodes' caches and into messages, which are written once.
+While arrays are mapped, a checksum alone does not end this. A kernel reads the disk at any time, and what it made has soon spread to other nodes' caches
+and into messages, which are written once.
 
-## Options
+## The first design: check mapped files afterwards
 
 | option | why not |
 | --- | --- |
-| Check a file each time that it is handed out. | Scores are handed out once for each strip. And a reader keeps its array, so damage after the check still passes. |
-| Check all files before each message leaves. | Rigorous, but it reads the scratch once more for each round at the least, and stops the strips from overlapping the links. |
-| On a mismatch, compute only that part again. | Nothing says whether the part was read before the damage or after it. If after, the result is wrong. |
+| Check a file each time that it is handed out. | A reader keeps its array, so damage after the check still passes. |
+| Check all files before each message leaves. | It reads the scratch once more for each round at the least, and stops the strips from overlapping the links. |
+| On a mismatch, compute only that part again. | Nothing says whether the part was read before the damage or after it. |
 | On a mismatch, refuse the job. | Right, but 45 of the 54 jobs below would have been refused for nothing. |
-| **On a mismatch, start over and compare the messages.** | Chosen. |
+| On a mismatch, start over and compare the messages. | Chosen then. Commit a34d072 has it. |
 
-## The design
+Each file had a CRC-32, which was checked before its first use in a phase and after its last. A finding raised a count in the site log. Every node then gave up all
+its scratch, and each running job made all of the site's messages again. With one bit flipped in every file of a worker, 45 of 54 jobs committed the right bits,
+and 9 were refused. Where everything spilled, the checks took a job from 19.4 to 22.1 CPU seconds to 23.7 to 27.9.
 
-- A file gets a CRC-32 when it is written. An allocated array gets one after each change, and is checked before the next (`Site.changing`).
-- It is checked before its first use in each phase. That read also brings its pages in, so it costs no second read of the disk, and most damage is found before anything is made from it.
-- It is checked after its last use: before the file is used again or closed, and else before the site holds the version. So every read has a later check.
-- A node that finds damage raises a count in the site log. Every node then gives up all its scratch, lasting tiles too, since tiles by column are made from other nodes' tiles by row.
-- A job that began under a lower count makes all of the site's messages again. Bits repeat, and the border already refuses other bytes under a used name.
-  So the job goes on if they are the same, and is refused only if a wrong message was really stored.
-- A node that finds damage twice in ten minutes is left out of the next attempt, so a bad disk cannot hold a job in a loop.
-- `farspan fit` keeps its only copy of messages in scratch, so it ends with an error that names the disk.
+In one trial a worker made a wrong message and crashed before any check. So files that were lost with their node had to count as damaged too.
 
-The lasting tiles' own checksum went, as this covers them.
+That was bearable while few jobs spilled. It is not once every job's rows lie on disk:
 
-## Results
+- The loss of any node replayed the site's whole job, and dropped all nodes' lasting tiles.
+- Damage could cost the job.
+- Mapped pages did not count against the budget. Both products held all shards at once and left it to the kernel what stayed in memory, so no run had touched a disk.
 
-One bit was flipped in every scratch file of one worker, at nine moments of a job, under both policies, three times each (`tests/engine/test_damage.py` with more shares).
-45 jobs committed the bits of a job without faults, 9 were refused with the cause, and none gave another result.
+## The design: check what has been read
 
-A job that fits in memory pays one call to each node. The worst case was timed with a budget of 1 MB, so that everything spills: 200,000 x 100,000, 100 entries a row, k = 64, three rounds,
-two sites, on a busy machine. Old and new ran alternately, three times each with two jobs: 19.4 to 22.1 CPU seconds before, and 23.7 to 27.9 after. CRC-32 ran at 3.3 to 3.9 GB/s there.
+- A value that finds no room goes into one nameless file. Its arrays of 64 KiB or less stay in memory, and so do its checksums, so a lost or misplaced write is found too.
+- An array on disk is a `DiskArray`. Taking a slice of it reads the blocks that hold the slice, and checks them. Code that cuts a shard, such as `runs.part_of`,
+  works on both kinds of array. So the tiles needed no new layout, which we had thought they would.
+- A mismatch, a short read or an I/O error drops that value. Whoever wanted it makes it again, as after any miss of the cache. No other node hears of it.
+- A disk that also damages a file written after the first finding ends the attempt, and its node rests. That bounds the loop.
+- Buffers are counted for as long as a view of them lives. Beyond the tasks' own share, they lower the room for cached values.
+- Entries are *bulk*: each is read once in a product, while a dense block is written and then read several times within a round. So a dense block that finds no room moves bulk values to the disk.
 
-| check | GB a job | CPU seconds |
+### The products
+
+X S already went through ranges of columns. Of a crowded shard on disk, each range now reads only its own columns. The sums between two ranges are ordinary cached values,
+so nothing on disk ever changes. A thin shard is read whole for each range, as its rows are not cut by column.
+
+X'Z summed one strip at a time over all shards.
+
+| option | reads | memory |
 | --- | --- | --- |
-| of scores, around each range of columns | 13.1 | 3.4 |
-| before the first use in a phase | 2.3 | 0.7 |
-| before a file is used again or closed | 1.2 | 0.3 |
-| before the version is held | 1.0 | 0.3 |
+| For each strip, read that strip of every shard. | One small read for each pair: 50 to 400 kB. | All of the group's scores, or else they are read again for each of up to 488 strips. |
+| **Sweep: hold the sums of many adjacent strips, and stream the shards past them.** | One for each shard and sweep. Scores on disk are read once a sweep. | The sums and two batches, all within the tasks' share. |
 
-The first line is large because so small a budget cuts a pass into 13 ranges. The last is the only extra read of the disk, and is on the critical path.
+Small reads decided it, by the table below. The first sweeps had a bug that a fault test found. A sweep's sums wait in the cache, which outlasts an attempt, and the next attempt
+may give the node other shards. Their name now includes the shards.
 
-## A node that dies before its check
+### The checksum and the reads
 
-The first trial flipped 100 bytes of each file. In 1 of 18 jobs, the worker made a wrong message, and then crashed on a damaged tile before any check.
-Its files have no names and went with it, so the others carried on. The comparison of the sites' hashes happened to stop that job, but it need not.
+Measured on one Zen 5 core of a busy virtual machine, over 64 MiB:
 
-So damage could pass if it appeared after a phase's check, at a node that died before the next one. We first listed that as an open bug, since each fix costs something.
-
-| option | cost |
+| checksum | GB/s |
 | --- | --- |
-| Every message waits for a check of all files. | Every job that spills reads its disks at least twice as much. |
-| Read each value into memory, and check it there before its use. | Nothing in principle, and a damaged file would be a plain miss of the cache. But the tiles by column are read a strip at a time from all shards at once, so it needs another layout. |
-| **Files that are lost with their node count as damaged.** | A job that spills and loses a node makes its site's messages again, in place of resuming from its checkpoint. Nothing crosses the links twice. |
+| zlib's CRC-32 | 4.1 |
+| CRC-32C, from `crc32c` | 13.5 |
+| XXH64 | 15.8 |
+| **XXH3, 64 bits, from `xxhash`** | 18.0 |
 
-We chose the last, since only a job with a fault pays for it. A node says in the site log that it has files, before it reads the first, and withdraws that once all have passed their last check.
-The leader counts a finding if a listed node is down when an attempt begins, or does not answer the last check. A restarted node counts one if the log lists its earlier process.
-A job that fits in memory logs nothing, and resumes as before.
+The same machine's disk, from four threads. Its host may cache, so the CPU seconds say more than the speeds.
+
+| transfer | direct: GB/s | CPU s a GB | through the cache, dropped after use: GB/s | CPU s a GB |
+| --- | --- | --- | --- | --- |
+| reads of 16 KiB | 0.5 | 1.95 | 0.3 | 4.23 |
+| reads of 64 KiB | 1.4 | 0.63 | 0.8 | 1.76 |
+| reads of 1 MiB | 2.7 | 0.10 | 4.0 | 0.68 |
+| reads of 16 MiB | 5.0 | 0.02 | 3.5 | 0.32 |
+| writes of 64 MiB, one thread | 2.5 | 0.01 | 1.3 | 0.41 |
+
+So files are opened with `O_DIRECT`. The price is that a job which spills can no longer borrow memory beyond its node's budget.

@@ -4,7 +4,7 @@ numpy picks its `log`, `exp` and `power` by instruction set, so the solver uses 
 operations, square roots, and what is built from them here.
 """
 
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,6 +12,22 @@ from numpy.typing import NDArray
 Array = NDArray[Any]
 
 _LN2 = 0.6931471805599453
+
+
+class Sliceable(Protocol):
+    """An array, or one that is on disk and reads only the rows that are asked for."""
+
+    @property
+    def shape(self) -> tuple[int, ...]: ...
+
+    @property
+    def nbytes(self) -> int: ...
+
+    def __len__(self) -> int: ...
+
+    def __getitem__(self, rows: slice, /) -> Array: ...
+
+    def ravel(self) -> "Sliceable": ...
 
 
 def log(x: Array) -> Array:

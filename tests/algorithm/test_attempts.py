@@ -30,6 +30,7 @@ JOBS = {
     "cold": (PLAIN, {"settings": SolverSettings(rounds=7), "weighting": Weighting(idf=True)}),
     "warm": (PLAIN, {"warm": True}),
     "textbook": (PLAIN, {"settings": SolverSettings(method="textbook", rounds=3)}),
+    "many shards": (split(tastes(30_000, 3000)), {"settings": SolverSettings(rounds=2)}),
     "narrow": (split(tastes(600, 12, groups=4)), {}),
     "coded noise": (with_bots(generated(20_000, 150, 20), 4, 50, 99), PRIVATE),
     "masked": (MIDDLING, PRIVATE),
@@ -60,14 +61,14 @@ class Node(LocalSite):
         await self.pause()
         return [array.copy() for array in await self._machines.attempt[node].answer(name, unit)]
 
-    async def keep(self, name, unit, arrays):
+    async def keep(self, name, unit, arrays, bulk=False):
         if not name.startswith(("tiles", "operands")):  # these have padding
             content = [np.asarray(array).tobytes() for array in arrays]
             same = self._machines.kept.setdefault((name, unit), content) == content
             assert same, name
         views = [np.asarray(array).view() for array in arrays]
         for view in views:
-            view.flags.writeable = False  # as if spilled
+            view.flags.writeable = False  # cached values never change
         return await super().keep(name, unit, views)
 
     async def store(self, address, payload):
@@ -119,6 +120,15 @@ def undisturbed(name):
     if options.get("warm"):
         options = options | {"parent": inprocess.fit([x[:-20] for x in matrices], 4)}
     return options, inprocess.fit(matrices, 4, **options)
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("name", ["many shards", "textbook"])
+def test_attempts_that_stream_their_rows_make_the_same_values(name, seed, monkeypatch):
+    """Its partial sums wait in the cache, and the next attempt may give a node other shards."""
+    monkeypatch.setattr(Node, "disk_bytes", lambda *_: 2**24)
+    monkeypatch.setattr(Node, "drop", lambda *_: None)  # as if each attempt had ended too early
+    test_every_attempt_makes_the_same_values(name, seed, monkeypatch)
 
 
 @pytest.mark.parametrize("seed", range(2))

@@ -56,9 +56,9 @@ def run(*lost):
     shared = spec, SolverSettings(rounds=ROUNDS), RECIPE.columns, "open"
     jobs = {site: Job(*shared, Key.for_rehearsal(0, site), "a", [1, 1]) for site in SITES}
     sources = {site: _Source(matrix(RECIPE, place), None) for place, site in enumerate(SITES)}
-    storm, calls, scores = LateLoss(lost, lost and 0.93 * run()[0].steps), [], Forward.scores
+    storm, calls, fill = LateLoss(lost, lost and 0.93 * run()[0].steps), [], Forward.fill
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(Forward, "scores", lambda *args: calls.extend(args[1]) or scores(*args))
+        patch.setattr(Forward, "fill", lambda *args: calls.extend(args[1].missing()) or fill(*args))
         storm.decided, decide = [], Coordinator.decide
         patch.setattr(Coordinator, "decide", lambda *args: storm.decided.append(1) or decide(*args))
         solutions = storm.run(jobs, sources)

@@ -59,7 +59,10 @@ class Shelves:
         own = sp.csr_array((values, indices, indptr))[places]
         return Shard(hashes[places], own.indptr.astype("i8"), own.indices.astype("i4"), own.data)
 
-    def get(self, order, shard):
+    def known(self, order, shard):
+        return self._tiles.get((order, shard), [None])[0]
+
+    async def get(self, order, shard):
         return self._tiles.get((order, shard))
 
     def shards(self, order):

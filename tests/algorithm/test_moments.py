@@ -30,7 +30,10 @@ def site_tallies(shards, nodes):
     parts = [moments.shard_part(x.indptr, x.indices, x.data, COLUMNS, WIDTH) for x in shards]
     return [
         moments.site_tally(
-            [moments.band_part({s: parts[s] for s in node}, band, span) for node in nodes],
+            [
+                moments.band_part({s: moments.band_of(band, span, parts[s]) for s in node}, span)
+                for node in nodes
+            ],
         )
         for band, span in enumerate(SPANS)
     ]

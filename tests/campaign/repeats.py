@@ -41,7 +41,7 @@ from tests.engine.harness import damage_scratch, same_bits, tastes
 SITES = ("a", "b", "c")
 MEMORY_BYTES = {"a": 2**21, "b": 2**24, "c": 2**29}
 FAULTS = ("kill", "kill", "stop", "pause", "stutter", "slow", "isolate", "wipe", "cut", "restart")
-EVENTS = "resumes|is slow|has recovered|lost one before its check|has damaged a scratch file;"
+EVENTS = "resumes|is slow|has recovered|has damaged a scratch file;"
 
 
 def counts(random: np.random.Generator, rows: int, columns: int) -> sparse.csr_array:
@@ -290,8 +290,7 @@ class Nights:
             if self._twins:  # so that the numbers stay the same
                 jobs = self._twins[status.home].jobs
                 jobs.cancel(jobs.submit(JobRequest(model=name, wait_for_seal="never")).job)
-            excused = self._options.damage and "damaged a scratch file" in status.reason
-            return None if excused else f"{job} was {status.state}: {status.reason}"
+            return f"{job} was {status.state}: {status.reason}"
         self._parents[name] = status.version
         for site, twin in self._twins.items():
             whole = Batch.from_matrix(*self._rows[name, site].on(self._today))

@@ -1,25 +1,36 @@
-"""A disk damages scratch files while a job runs. That costs time or the job, and never a bit."""
+"""A disk damages scratch files while a job runs. That costs their making, and never a bit."""
 
 import asyncio
 import os
+import random
+import resource
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 
-from farspan.errors import Refused, Unavailable
+from farspan.dataflow.local import LocalSite
+from farspan.dataflow.parts import Parts
+from farspan.dataflow.site import Address
+from farspan.errors import Unavailable
 from farspan.failpoints import Trap
+from farspan.runtime import scratch as scratch_module
 from farspan.runtime.memory import Memory
 from farspan.runtime.scratch import Key, Scratch
+from farspan.runtime.scratch_site import ScratchSite
+from farspan.runtime.spill import Damaged, DiskArray
+from farspan.sim import inprocess
 from farspan.sim.federation import Federation
 from farspan.sim.local_site import PlainSite
-from farspan.specs import SolverSettings
-from tests.engine.harness import Run, damage_scratch, same_bits, split
+from farspan.specs import SolverSettings, Weighting
+from tests.algorithm.test_lasting import long_rows
+from tests.engine.harness import Run, damage_scratch, same_bits, split, tastes
 from tests.engine.test_replay import a_worker, diffuse
 from tests.support.waiting import until
 
 KEY, VALUE = Key("job", "scores", 0), np.arange(2**15)
 SETTINGS = SolverSettings(rounds=2)
+NO_MEMORY = Memory(tasks=2, work_bytes=2**17, kept_bytes=0)
 
 
 @pytest.fixture
@@ -35,58 +46,135 @@ def damage(tmp_path):
     return damage
 
 
-def verify(scratch, unread=()):
-    for check in scratch.checks(unread):
-        check()
-    return scratch.damaged
+def path_of(array):
+    return f"/proc/self/fd/{array._place[0].descriptor}"
 
 
-def test_a_damaged_value_is_not_handed_out(scratch, damage):
+def test_a_damaged_value_is_not_handed_out_and_the_others_stay(scratch, damage, caplog):
     scratch.spill(KEY, [VALUE])
-    assert np.array_equal(scratch.get(KEY)[0], VALUE) and not verify(scratch)
+    assert np.array_equal(scratch.get(KEY)[0], VALUE)
     damage()
-    assert scratch.get(KEY) is None and scratch.damaged
+    scratch.spill(other := KEY._replace(unit=1), [VALUE])
+    assert scratch.get(KEY) is None and scratch.peek(KEY) is None
+    assert np.array_equal(scratch.get(other)[0], VALUE) and scratch.damaged == 1
+    assert "has damaged a scratch file; check" in caplog.text
 
 
-@pytest.mark.parametrize("end", ["used again", "closed", "spare"])
-def test_damage_is_found_after_the_value_has_gone(scratch, damage, end):
+def test_damage_does_not_reach_what_has_been_read(scratch, damage):
     scratch.spill(KEY, [VALUE])
+    (read,) = scratch.get(KEY)
     damage()
-    scratch.drop(KEY)
-    if end == "used again":
-        scratch.spill(KEY, [VALUE])
-    elif end == "closed":
-        scratch.release()
-    assert verify(scratch)
+    assert np.array_equal(read, VALUE)
 
 
-def test_an_allocated_array_is_checked_between_its_changes(scratch, damage):
-    array = scratch.allocate((1000, 300), np.dtype("i1"), 0)
-    for value in 1, 2:
-        with scratch.changing([array]):
-            array[:] = value
-        assert not verify(scratch)
+@pytest.mark.parametrize("fault", ["flipped", "cut short", "lost write", "swapped blocks"])
+def test_a_slice_is_right_or_missing(scratch, fault):
+    scratch.spill(KEY, [VALUE], bulk=True)
+    path, block = path_of(scratch.peek(KEY)[0]), 2**16
+    if fault == "cut short":
+        os.truncate(path, 3 * block)
+    else:
+        file = np.memmap(path, np.uint8).reshape(4, block)
+        if fault == "swapped blocks":
+            file[[2, 3]] = file[[3, 2]]
+        elif fault == "lost write":
+            file[3] = 0
+        else:
+            file[3, -1] ^= 1
+    assert np.array_equal(scratch.get(KEY, lambda own: [own[0][5:9000]])[0], VALUE[5:9000])
+    assert scratch.get(KEY, lambda own: [own[0][-8000:-7000]]) is None
+
+
+def test_a_disk_that_damages_new_files_too_takes_no_work(scratch, damage):
+    for unit in range(2):
+        scratch.spill(KEY._replace(unit=unit), [VALUE])
     damage()
-    with scratch.changing([array]):
-        array += 1
-    assert scratch.damaged
-
-
-def test_values_that_nothing_has_read_need_no_check(scratch, damage):
-    scratch.spill(KEY, [VALUE])
-    damage()
-    assert not verify(scratch, unread=[KEY]) and verify(scratch)
-
-
-def test_starting_over_forgets_the_old_files_and_checks_the_new(scratch, damage):
-    held = scratch.spill(KEY, [VALUE])
-    damage()
-    assert verify(scratch)
-    scratch.start_over()
-    assert held and scratch.peek(KEY) is None and not verify(scratch)
+    assert not any(scratch.get(KEY._replace(unit=unit)) for unit in range(2))
+    scratch.check()
     scratch.spill(KEY, [VALUE])
     damage()
-    assert verify(scratch)
+    for use in lambda: scratch.get(KEY), scratch.check:
+        with pytest.raises(Unavailable, match="keeps damaging"):
+            use()
+
+
+def on_a_plain_site(folder, program):
+    async def main():
+        with ThreadPoolExecutor(1) as pool:
+            await program(PlainSite("a", ["a"], pool, 1, NO_MEMORY, folder / "scratch", None))
+
+    asyncio.run(main())
+
+
+def test_only_the_damaged_part_is_made_again(tmp_path, damage):
+    made = []
+
+    async def make(unit):
+        made.append(unit)
+        return [VALUE + unit]
+
+    async def program(site):
+        parts = Parts(site, "parts", [site.node] * 3, make)
+        await parts(1)
+        damage()
+        for _ in range(2):
+            assert np.array_equal(await parts.local(), [[VALUE + unit] for unit in range(3)])
+
+    on_a_plain_site(tmp_path, program)
+    assert sorted(made) == [0, 1, 1, 2]
+
+
+def test_a_site_of_one_process_does_not_use_a_damaged_message(tmp_path, damage):
+    async def program(site):
+        await site.store(address := Address("step", 0, 0, "b"), VALUE.tobytes())
+        assert (await site.read(address)).tobytes() == VALUE.tobytes()
+        await site.store(address := Address("step", 0, 1, "b"), VALUE.tobytes())
+        damage()
+        with pytest.raises(Damaged):
+            await site.read(address)
+
+    on_a_plain_site(tmp_path, program)
+
+
+@pytest.mark.parametrize("policy", ["open", "private"])
+@pytest.mark.parametrize("rows", ["thin", "counts", "log1p"])
+def test_a_job_from_a_rotting_disk_has_the_bits_of_one_from_memory(
+    tmp_path, monkeypatch, rows, policy
+):
+    """All but the tiniest values go to disk, and one in eight has a bit flipped."""
+    chance, sites = random.Random(0), []
+    resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
+
+    class Rotting(Scratch):
+        def spill(self, key, arrays, bulk=False):
+            super().spill(key, arrays, bulk)
+            on_disk = [array for array in self.peek(key) or () if isinstance(array, DiskArray)]
+            if on_disk and chance.random() < 1 / 8:
+                file = np.memmap(path_of(on_disk[0]), np.uint8)
+                file[chance.randrange(len(file))] ^= 1
+
+    class CrampedSite(ScratchSite, LocalSite):
+        def __init__(self, name, *args):
+            super().__init__(name, *args, NO_MEMORY.tasks, NO_MEMORY.work_bytes)
+            self._scratch, self._job, self._memory = Rotting(tmp_path / name), "", NO_MEMORY
+            sites.append(self)
+
+    def fit():
+        settings = SolverSettings(rounds=2, max_privacy_cost=1)
+        weighting = Weighting(values="log1p") if rows == "log1p" else None
+        return inprocess.fit(split(x, [0.5] * 2), 3, settings, policy=policy, weighting=weighting)
+
+    rng = np.random.default_rng(0)
+    x = tastes(20_000, 20_000) if rows == "thin" else long_rows(rng, 800, 20_000, 3)
+    expected = fit()
+    monkeypatch.setattr(inprocess, "LocalSite", CrampedSite)
+    monkeypatch.setattr(scratch_module, "SMALL_BYTES", 2**12)
+    monkeypatch.setattr(scratch_module, "_HABIT_S", 0)
+    assert fit().mail.payloads == expected.mail.payloads
+    for site in sites:
+        assert site._scratch.damaged > 5
+        site._scratch.drop_where(lambda _: True)
+        site._scratch.release()
 
 
 @pytest.fixture(params=["open", "private"])
@@ -125,55 +213,38 @@ def is_stopped(pid):
         return file.read().rpartition(")")[2].split()[0] == "T"
 
 
-def test_a_job_goes_on_if_its_messages_come_out_the_same(cramped):
-    federation, _, run, site, reference, messages = cramped
-    leader, worker = federation.leader(site), a_worker(federation, site)
-    job = job_with_damage(cramped, worker, "engine.before_verify")
-    assert same_bits(run.wait(job), reference)
-    made = [federation.arm(site, node).hits for node in federation.nodes(site)]
-    assert sum(hits.get("engine.after_message", 0) for hits in made) >= 3 * messages
-    assert "has damaged a scratch file; check" in federation.log_file(site, worker).read_text()
-    assert "has damaged a scratch file; check" not in federation.log_file(site, leader).read_text()
+def messages_made(federation, site, nodes):
+    return sum(federation.arm(site, node).hits.get("engine.after_message", 0) for node in nodes)
 
 
 @pytest.mark.parametrize("share", [0.3, 0.7])
-def test_no_version_is_made_from_damaged_scratch(cramped, share):
+def test_a_job_with_damaged_scratch_commits_the_same_bits(cramped, share):
     federation, _, run, site, reference, messages = cramped
-    worker = a_worker(federation, site)
+    leader, worker = federation.leader(site), a_worker(federation, site)
+    federation.kill(site, worker)  # so that it forgets its disk's past
+    federation.start(site, worker)
+    run.fit(SETTINGS)
+    logged = [federation.log_file(site, node).read_text() for node in (leader, worker)]
     job = job_with_damage(cramped, worker, "engine.after_message", int(share * messages))
-    try:
-        model = run.wait(job)
-    except Refused as error:
-        assert f"a disk of site {site} has damaged a scratch file" in str(error)
-        model = run.fit(SETTINGS)
-    assert same_bits(model, reference)
+    assert same_bits(run.wait(job), reference)
+    for node, before in zip((leader, worker), logged, strict=True):
+        news = federation.log_file(site, node).read_text().removeprefix(before)
+        if share < 0.5 or node == leader:  # late in a job, nothing may read the files again
+            assert ("has damaged a scratch file; check" in news) == (node == worker)
 
 
-@pytest.mark.parametrize("comes_back", [False, True])
-def test_messages_are_made_again_if_a_node_dies_with_unchecked_files(cramped, comes_back):
+@pytest.mark.parametrize("comes_back", [True, False])
+def test_a_job_resumes_from_its_messages_if_a_node_dies_with_damaged_files(cramped, comes_back):
     federation, _, run, site, reference, messages = cramped
     worker = a_worker(federation, site)
+    others = set(federation.nodes(site)) - {worker}
 
     def die():
         federation.kill(site, worker)
         if comes_back:
             federation.start(site, worker)
 
-    job = job_with_damage(cramped, worker, "engine.before_verify", then=die)
+    before = messages_made(federation, site, others)
+    job = job_with_damage(cramped, worker, "engine.after_message", int(0.8 * messages), die)
     assert same_bits(run.wait(job), reference)
-    made = [federation.arm(site, node).hits for node in federation.nodes(site) if node != worker]
-    assert sum(hits.get("engine.after_message", 0) for hits in made) >= 3 * messages
-
-
-def test_a_site_of_one_process_does_not_use_a_damaged_file(tmp_path, damage):
-    async def main():
-        with ThreadPoolExecutor(1) as pool:
-            memory = Memory(tasks=1, work_bytes=1, kept_bytes=0)
-            site = PlainSite("a", ["a"], pool, 1, memory, tmp_path / "scratch", None)
-            await site.keep("scores", 0, [VALUE])
-            await site.verify()
-            damage()
-            with pytest.raises(Unavailable, match="damaged a scratch file"):
-                await site.verify()
-
-    asyncio.run(main())
+    assert messages_made(federation, site, others) - before < 1.5 * messages

@@ -5,9 +5,9 @@ import numpy as np
 import pytest
 
 from farspan.errors import Unavailable
-from farspan.runtime.memory import divide
+from farspan.runtime.memory import Memory, divide
 from farspan.runtime.scratch import Key, Scratch
-from farspan.runtime.spill import Spill
+from farspan.runtime.spill import SLICED_BLOCK_BYTES, WHOLE_BLOCK_BYTES, Spill
 
 GIB, STRIP = 2**30, 8 * 2**20
 
@@ -26,45 +26,69 @@ def test_a_large_budget_goes_mostly_to_state():
 def test_scratch_holds_values_up_to_a_limit_and_spills_them_unchanged(tmp_path):
     scratch, value = Scratch(tmp_path / "scratch"), [np.arange(2**15), np.ones((3, 5), "f4")]
     first, second = (Key("job", "scores", unit) for unit in range(2))
-    assert scratch.hold(first, value, 400_000) is value
-    assert scratch.hold(second, value, 400_000) is None
-    assert all(map(np.array_equal, scratch.spill(second, value), value))
-    assert not scratch.get(second)[0].flags.writeable
+    assert scratch.hold(first, value, 400_000)
+    assert not scratch.hold(second, value, 400_000)
+    scratch.store(second, value, 400_000)
+    assert all(map(np.array_equal, scratch.get(second), value))
+    assert scratch.resident_bytes(first) and not scratch.resident_bytes(second)
     scratch.drop(first, second)
-    assert scratch.hold(second, value, 400_000) is value
+    assert scratch.hold(second, value, 400_000)
 
 
-def test_an_allocated_array_counts_against_the_limit_while_it_lives(tmp_path):
-    scratch, shape, dtype = Scratch(tmp_path / "scratch"), (1000, 300), np.dtype("i1")
-    first, second = (scratch.allocate(shape, dtype, 400_000) for _ in range(2))
-    second[:] = 7
-    assert first.flags.owndata and not second.flags.owndata and (second == 7).all()
-    del first
-    assert scratch.allocate(shape, dtype, 400_000).flags.owndata
+def test_bulk_values_leave_the_memory_to_others_but_not_to_one_another(tmp_path):
+    scratch, keys = Scratch(tmp_path / "scratch"), [Key("job", "", unit) for unit in range(6)]
+
+    def resident_after(key, bulk):
+        scratch.store(key, [np.arange(2**15) + key.unit], 600_000, bulk)
+        return [key.unit for key in keys if scratch.resident_bytes(key)]
+
+    assert [resident_after(key, key.unit < 3) for key in keys][2:] == [
+        [0, 1],
+        [0, 3],
+        [3, 4],
+        [3, 4],
+    ]
+    assert [scratch.get(key)[0][0] for key in keys] == list(range(6))
 
 
-def test_a_spill_file_is_used_again_only_when_no_view_of_it_is_left(tmp_path):
-    spill = Spill(tmp_path / "scratch")
-    first = spill.write(np.full((500, 100), 1.0))
-    address, view = first.ctypes.data, memoryview(first[100:].T[3])
-    del first
-    second = spill.write(np.full((500, 100), 2.0))
-    assert second.ctypes.data != address and set(view.tolist()) == {1.0}
-    del view
-    third = spill.write(np.full((505, 200), 3, np.int32))
-    assert third.ctypes.data == address and (third == 3).all() and (second == 2).all()
+def test_what_is_read_counts_against_the_budget_while_a_view_of_it_lives(tmp_path):
+    scratch, memory = Scratch(tmp_path / "scratch"), Memory(1, work_bytes=2**16, kept_bytes=2**20)
+    scratch.spill(key := Key("job", "scores", 0), [np.arange(2**15)])
+    views = [scratch.get(key)[0][3:5] for _ in range(2)]
+    assert scratch.files.read_bytes == 2**18, "the readers share one copy"
+    assert scratch.limit_bytes(memory) == 2**20 - 2**18 + 2**16
+    del views
+    assert scratch.limit_bytes(memory) == 2**20
 
 
-def test_spare_spill_files_make_room_for_new_ones(tmp_path):
+@pytest.mark.parametrize("block_bytes", [SLICED_BLOCK_BYTES, WHOLE_BLOCK_BYTES])
+def test_a_slice_of_a_file_is_that_of_its_array_and_reads_only_its_blocks(tmp_path, block_bytes):
+    rng, spill = np.random.default_rng(0), Spill(tmp_path)
+    arrays = [
+        rng.random((70_001, 17)),
+        rng.integers(256, size=2**22, dtype=np.uint8),
+        rng.random((300, 900), np.float32).T,
+        np.broadcast_to(np.int16(7), 99_999),
+        np.frombuffer(rng.bytes(40 * 5000), [("square", "i8"), ("digest", "V32")]),
+    ]
+    for array, stored in zip(arrays, spill.write(arrays, block_bytes), strict=True):
+        assert np.array_equal(stored.ravel()[:], array.ravel())
+        for ends in rng.integers(-len(array) - 9, len(array) + 9, (30, 2)).tolist():
+            rows, before = slice(*ends), spill.read_bytes
+            assert np.array_equal(stored[rows], array[rows])
+            assert spill.read_bytes - before < array[rows].nbytes + 2 * block_bytes
+
+
+def test_files_that_are_no_longer_used_make_room_for_new_ones(tmp_path):
     spill, before = Spill(tmp_path), len(os.listdir("/dev/fd"))
     for power in range(10, 22):
-        assert spill.write(np.ones(2**power, np.uint8)).sum() == 2**power
-        assert len(os.listdir("/dev/fd")) <= before + 2
+        total = spill.write([np.ones(2**power, np.uint8)], SLICED_BLOCK_BYTES)[0][:].sum()
+        assert total == 2**power and len(os.listdir("/dev/fd")) <= before + 1
     spill.release()
     assert len(os.listdir("/dev/fd")) <= before
 
 
-@pytest.mark.parametrize("room_bytes", [2**19, 2**20], ids=["for half", "for no headroom"])
+@pytest.mark.parametrize("room_bytes", [2**19, 2**20], ids=["for half", "for nearly all"])
 def test_a_spill_that_fills_the_disk_gives_its_space_back_at_once(tmp_path, room_bytes):
     """Its error lives on in the failed tasks, and the site log shares that disk."""
     scratch, key = Scratch(tmp_path / "scratch"), Key("job", "scores", 0)
@@ -82,9 +106,11 @@ def test_a_spill_that_fills_the_disk_gives_its_space_back_at_once(tmp_path, room
 
 
 def test_release_frees_the_file_of_an_array_that_only_garbage_holds(tmp_path):
-    spill, before = Spill(tmp_path), len(os.listdir("/dev/fd"))
-    garbage = [spill.write(np.ones(1000))]
+    scratch, before = Scratch(tmp_path / "scratch"), len(os.listdir("/dev/fd"))
+    scratch.spill(key := Key("job", "scores", 0), [np.ones(2**15)])
+    garbage = [scratch.peek(key)]
     garbage.append(garbage)
     del garbage
-    spill.release()
+    scratch.drop(key)
+    scratch.release()
     assert len(os.listdir("/dev/fd")) <= before

@@ -3,7 +3,6 @@
 import asyncio
 import os
 from datetime import timedelta
-from pathlib import Path
 
 import numpy as np
 import scipy.sparse as sp
@@ -14,7 +13,6 @@ from farspan.rows.batch import Batch
 from farspan.runtime import lasting
 from farspan.runtime.lasting import Entry, Matrix, Slot, TileCache
 from farspan.runtime.scratch import Key, Scratch
-from farspan.runtime.spill import Spill
 from farspan.specs import Weighting
 from tests.engine.harness import damage_scratch
 from tests.kernels.test_patch import assert_same
@@ -70,7 +68,7 @@ def test_an_expired_day_leaves_the_tiles_with_no_job(tmp_path, monkeypatch):
             await cache.rows.put("d", "without the sums", Batch.erasing(np.arange(10)))
             left = await tiles_of(cache.rows, await cache.rows.cut("d", None, "next"))
             for order, tiles in left.items():
-                kept = cache.get(Slot(MATRIX, order, 0))[1]
+                kept = (await cache.get(Slot(MATRIX, order, 0)))[1]
                 assert (kept.shape[:-1] == tiles.shape[:-1]).all()  # the next patch sets the last
                 assert_same(kept._replace(shape=tiles.shape), tiles)
 
@@ -96,32 +94,21 @@ def test_tiles_give_way_only_to_jobs_that_cannot_use_them(tmp_path):
     asyncio.run(main())
 
 
-def test_a_file_that_is_used_again_keeps_nothing_of_its_last_array(tmp_path):
-    spill = Spill(tmp_path)
-    spill.write(np.full(100_000, 7, np.uint8))
-    kept = spill.write(np.ones(90_000, np.uint8))
-    files = [each for each in Path("/proc/self/fd").iterdir() if tmp_path in each.resolve().parents]
-    assert {max(file.read_bytes()) for file in files} == {1} and kept.all()
-
-
-def test_tiles_that_count_as_in_memory_are_checked_too(tmp_path):
-    """A patch that changes nothing hands on the arrays that an earlier job put on disk."""
-
+def test_damaged_tiles_are_given_up_and_the_others_stay(tmp_path):
     async def main():
         async with Cluster(tmp_path, cache_of) as cluster:
             cache, scratch = cluster.site.services["n0"]
             await cache.rows.catalogues.set_width("d", COLUMNS)
             await cache.rows.put("d", "rows", counts(0, 200))
             cut = await cache.rows.cut("d", None, "job")
-            tiles = scratch.spill(Key("old", "tiles", 0), (await tiles_of(cache.rows, cut))["row"])
-            scratch.hold(key := Key("job", "tiles", 0), tiles, AMPLE_BYTES)
-            cache.set(
-                slot := Slot(MATRIX, "row", 0), Entry(Kept(1, np.arange(200), True), key, cut)
-            )
-            await cache.check(MATRIX)
-            assert cache.get(slot) and scratch.resident_bytes(key)
-            assert damage_scratch(os.getpid(), tmp_path)
-            await cache.check(MATRIX)
-            assert not cache.get(slot)
+            tiles = (await tiles_of(cache.rows, cut))["row"]
+            damaged, sound = (Slot(MATRIX, "row", shard) for shard in range(2))
+            for slot in damaged, sound:
+                scratch.spill(key := Key("job", "tiles", slot.shard), tiles, bulk=True)
+                cache.set(slot, Entry(Kept(2, np.arange(200), True), key, cut))
+                if slot == damaged:
+                    assert damage_scratch(os.getpid(), tmp_path)
+            assert not await cache.get(damaged) and not cache.known(damaged)
+            assert_same((await cache.get(sound))[1], tiles)
 
     asyncio.run(main())

@@ -9,7 +9,7 @@ import numpy as np
 from farspan.algorithm.lasting import Change, Kept, Lasting, changes_of
 from farspan.arrays import Array
 from farspan.dataflow.parts import Parts, on_every_node
-from farspan.dataflow.site import Arrays, Site
+from farspan.dataflow.site import Arrays, Site, Take
 from farspan.kernels import patch, products
 from farspan.kernels.patch import Origin
 from farspan.kernels.runs import Crowded
@@ -38,8 +38,13 @@ class ByColumn:
         """
         site = self._site
         if shards := self._lasting.shards("column") if self._lasting else []:
-            at_once = max(1, site.tasks // _EARLY_SHARE)
+            at_once = min(max(1, site.tasks // _EARLY_SHARE), self.at_once())
             site.shared.start(("early", self.name), lambda: site.each(shards, self._patch, at_once))
+
+    def at_once(self) -> int:
+        """How many shards a node may fetch at a time, as their holders may have to read them."""
+        sizes = (self._site.disk_bytes(self.tiles.name, shard) for shard in self.tiles.units)
+        return self._site.fitting(2 * max(sizes, default=0))
 
     async def kept_strips(self) -> dict[str, list[int]]:
         """Each node's from an earlier job. The leader asks once, so all nodes get one answer."""
@@ -54,20 +59,20 @@ class ByColumn:
 
     async def _own_strips(self, _: int) -> Arrays:
         lasting = self._lasting
-        found = (lasting.get("column", s) for s in lasting.shards("column")) if lasting else ()
-        return [np.array(next((old[0].strips for old in found if old), []), np.int64)]
+        found = (lasting.known("column", s) for s in lasting.shards("column")) if lasting else ()
+        return [np.array(next((old.strips for old in found if old), []), np.int64)]
 
     def keep_only(self, shards: Sequence[int]) -> None:
         """Give up an earlier job's tiles of all others."""
         for shard in set(self._lasting.shards("column")) - set(shards) if self._lasting else ():
             self._forget(shard)
 
-    async def __call__(self, strips: Sequence[int], lasts: bool, shard: int) -> Arrays:
+    async def __call__(self, strips: Sequence[int], lasts: bool, shard: int, take: Take) -> Arrays:
         """Cached tiles of some ascending strips. One list of a node's may last."""
         if lasts := lasts and self._lasting is not None:
             await self._patch(shard)
-        make = self._with_strips if lasts else self._fetch
-        return await self._site.kept(self._name_of(strips), shard, lambda: make(shard, strips))
+        make = partial(self._with_strips if lasts else self._fetch, shard, strips)
+        return await self._site.kept(self.name_of(strips), shard, make, take=take, bulk=True)
 
     def _patch(self, shard: int) -> Awaitable[None]:
         return self._site.shared.run((self.name, "patch", shard), partial(self._patch_once, shard))
@@ -75,12 +80,13 @@ class ByColumn:
     async def _patch_once(self, shard: int) -> None:
         """Bring the lasting tiles up to date in the strips that they have, or else give them up."""
         site, lasting = self._site, self._lasting
-        if not lasting or not (old := lasting.get("column", shard)):
+        if not lasting or not (known := lasting.known("column", shard)):
             return
-        if site.cached(self._name_of(strips := old[0].strips), shard):
+        if site.peek(self.name_of(strips := known.strips), shard):
             return
+        old = await lasting.get("column", shard)
         found = shard < len(self.tiles.holders) and await self._change(shard, strips)
-        origin = await site.compute(Change(*found).origin, *old) if found else None
+        origin = await site.compute(Change(*found).origin, *old) if old and found else None
         if found and origin:
             change = Change(*found)
             tiles = await site.compute(patch.by_column, change.shape, [origin])
@@ -92,9 +98,9 @@ class ByColumn:
     async def _with_strips(self, shard: int, strips: Sequence[int]) -> Arrays:
         """Only the strips that the patched tiles lack are fetched."""
         assert self._lasting
-        entry = self._lasting.get("column", shard)  # which another job may have put there
-        had = entry[0].strips if entry else []
-        old = self._site.cached(self._name_of(had), shard)
+        entry = self._lasting.known("column", shard)  # which another job may have put there
+        had = entry.strips if entry else []
+        old = await self._site.cached(self.name_of(had), shard)
         more = sorted(set(strips).difference(had if old else ()))
         tiles = await self._fetch(shard, more) if more else []
         if not (found := await self._change(shard, [])):
@@ -116,14 +122,14 @@ class ByColumn:
         assert self._lasting
         shards, weighted = len(self.tiles.holders), bool(change.weighted[0])
         kept = Kept(shards, change.identities, weighted, strips=strips)
-        return self._lasting.put("column", shard, kept, self._name_of(strips), tiles)
+        return self._lasting.put("column", shard, kept, self.name_of(strips), tiles)
 
     def _forget(self, shard: int) -> None:
-        if self._lasting and (old := self._lasting.get("column", shard)):
-            self._site.drop(self._name_of(old[0].strips), [shard])
+        if self._lasting and (old := self._lasting.known("column", shard)):
+            self._site.drop(self.name_of(old.strips), [shard])
             self._lasting.forget("column", shard)
 
-    def _name_of(self, strips: Sequence[int]) -> str:
+    def name_of(self, strips: Sequence[int]) -> str:
         return f"{self.name} {hashlib.sha256(np.array(strips, np.int64).data).hexdigest()}"
 
     async def _transposed(self, shard: int, strips: Array) -> Arrays:
@@ -131,7 +137,7 @@ class ByColumn:
         return await self._site.compute(products.transposed, tiles, strips.tolist())
 
     async def _own_change(self, shard: int, strips: Array) -> Arrays:
-        change = self._site.cached(changes_of(self.tiles.name), shard)
+        change = await self._site.cached(changes_of(self.tiles.name), shard)
         return await self._site.compute(Change(*change).of_strips, strips) if change else []
 
 

@@ -1,9 +1,11 @@
 """The scores X S of a node's shards, a range of columns at a time, as the strips of S arrive.
 
 So S is never whole in memory, and multiplying overlaps the links. No bit depends on the ranges.
+Of a crowded shard on disk, each range reads only its own columns.
 """
 
 from collections.abc import Awaitable, Callable
+from functools import partial
 from itertools import pairwise
 from typing import Any, NamedTuple
 
@@ -14,7 +16,7 @@ from farspan.algorithm.layout import Layout
 from farspan.arrays import Array
 from farspan.concurrency import both
 from farspan.dataflow.parts import Parts
-from farspan.dataflow.site import Arrays, Site
+from farspan.dataflow.site import Arrays, Site, whole
 from farspan.kernels import products
 from farspan.kernels.crowded import SHARING_ROWS
 from farspan.kernels.dense import weighted_sum
@@ -31,22 +33,23 @@ Strip = Callable[[int], Awaitable[Callable[[], Narrow]]]
 
 
 class Forward(NamedTuple):
-    """X is `tiles` times `scale`, less the centre."""
+    """X is `tiles` times `scale`, less the centre. `loads` are the `Grid`'s."""
 
     site: Site
     layout: Layout
     columns: Columns
     tiles: Parts
     scale: float
+    loads: Array
 
-    async def scores(self, shards: list[int], width: int, dtype: Any, part: Strip) -> list[Array]:
-        """Those of some of this node's shards."""
+    async def fill(self, scores: Parts, width: int, dtype: Any, part: Strip) -> None:
+        """Make this node's missing scores. If a disk damages one on the way, it stays missing."""
         site, layout, real = self.site, self.layout, real_type(np.empty(0, dtype))
         ranges, shifts = self._ranges(record_bytes(width, dtype)), list[Array]()
-        found: dict[int, Array] = {}
+        shards = scores.missing()
 
         async def collect(strips: range) -> Records:
-            first, stop = layout.span(strips[0]).start, layout.span(strips[-1]).stop
+            first, stop, _ = self._span(strips).indices(layout.columns)
             w = room_for(stop - first, width, dtype)
 
             def place(strip: int, make: Callable[[], Narrow]) -> Array:
@@ -60,40 +63,71 @@ class Forward(NamedTuple):
             return w
 
         def multiply(pairs: list[tuple[Arrays, Array]], strips: range, w: Records) -> None:
-            with site.changing([z for _, z in pairs]):
-                if not strips.start:
-                    for _, z in pairs:
-                        z.fill(0)
-                products.add_scores(pairs, layout.span(strips.start).start, w, site.device)
-                if strips.stop == layout.strips:
-                    for _, z in pairs:
-                        z -= np.sum(shifts, axis=0).astype(z.dtype)
+            if not strips.start:
+                for _, z in pairs:
+                    z.fill(0)
+            wide = [pair for pair in pairs if products.columns_of(pair[0]) > len(w.scale)]
+            cut = [pair for pair in pairs if products.columns_of(pair[0]) == len(w.scale)]
+            products.add_scores(wide, layout.span(strips.start).start, w, site.device)
+            products.add_scores(cut, 0, w, site.device)
+            if strips.stop == layout.strips:
+                for _, z in pairs:
+                    z -= np.sum(shifts, axis=0).astype(z.dtype)
 
         async def count_rows(shard: int) -> int:
-            return products.rows_of(await self.tiles(shard))
+            return products.rows_of(await self.tiles.here(shard, lambda tiles: whole(tiles[:1])))
+
+        async def sums_before(strip: int, shard: int) -> Array | None:
+            """They leave the cache, since they are about to change."""
+            if not strip:
+                return np.empty((rows[shard], width), real)
+            found = await site.cached(name := f"{scores.name} before {strip}", shard)
+            site.drop(name, [shard])
+            return found[0] if found else None
 
         async def add(strips: range, w: Records) -> None:
-            async def pair(shard: int) -> tuple[Arrays, Array]:
-                tiles = await self.tiles(shard)
-                if not strips.start:
-                    found[shard] = await site.allocate((products.rows_of(tiles), width), real)
-                return tiles, found[shard]
-
             async def one(group: list[int]) -> None:
-                await site.compute(multiply, [await pair(shard) for shard in group], strips, w)
+                pairs = {}
+                for shard in group:
+                    if (z := await sums_before(strips.start, shard)) is not None:
+                        pairs[shard] = await self._tiles(shard, strips), z
+                await site.compute(multiply, list(pairs.values()), strips, w)
+                for shard, (_, z) in pairs.items():
+                    if strips.stop == layout.strips:
+                        await scores.put(shard, [z])
+                    else:
+                        await site.keep(f"{scores.name} before {strips.stop}", shard, [z])
 
-            await site.each(groups, one)
+            read_bytes = sum(self._read_bytes(shard, strips) for shard in shards)
+            groups = self._groups(shards, sum(rows.values()), read_bytes)
+            await site.each(groups, one, site.fitting(read_bytes // max(len(groups), 1)))
 
-        w, rows = await both(collect(ranges[0]), site.each(shards, count_rows))
-        groups = self._groups(shards, sum(rows))
+        w, counts = await both(collect(ranges[0]), site.each(shards, count_rows))
+        rows = dict(zip(shards, counts, strict=True))
         for strips, later in pairwise(ranges):
             _, w = await both(add(strips, w), collect(later))
         await add(ranges[-1], w)
-        return [found[shard] for shard in shards]
 
-    def _groups(self, shards: list[int], rows: int) -> list[list[int]]:
+    def _span(self, strips: range) -> slice:
+        return slice(self.layout.span(strips[0]).start, self.layout.span(strips[-1]).stop)
+
+    async def _tiles(self, shard: int, strips: range) -> Arrays:
+        if len(strips) < self.layout.strips and self.site.disk_bytes(self.tiles.name, shard):
+            return await self.tiles.here(shard, partial(products.some_columns, self._span(strips)))
+        return await self.tiles.here(shard)
+
+    def _read_bytes(self, shard: int, strips: range) -> int:
+        """About what `_tiles` takes from the disk."""
+        size_bytes = self.site.disk_bytes(self.tiles.name, shard)
+        if size_bytes and products.is_crowded(self.site.peek(self.tiles.name, shard) or ()):
+            return int(size_bytes * self.loads[strips].sum(dtype=float) / self.loads.sum())
+        return size_bytes
+
+    def _groups(self, shards: list[int], rows: int, read_bytes: int) -> list[list[int]]:
         """Short shards go together, as each call reads all of S. A thread gets two or more."""
-        count = min(len(shards), max(self.site.tasks - 1, 1 + rows // SHARING_ROWS))
+        site = self.site
+        fitting = read_bytes * site.tasks // site.work_bytes
+        count = min(len(shards), max(site.tasks - 1, 1 + rows // SHARING_ROWS, 1 + fitting))
         return [shards[first::count] for first in range(count)]
 
     def _ranges(self, item_bytes: int) -> list[range]:

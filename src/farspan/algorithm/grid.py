@@ -59,6 +59,7 @@ class Grid(NamedTuple):
 
     shards: dict[str, list[int]]  # that each node multiplies
     nodes: list[tuple[str, ...]]  # that multiply each strip, one of each group
+    loads: Array  # about each strip's work, in any unit
 
 
 def plan(
@@ -76,14 +77,15 @@ def plan(
     groups = [members[first::count] for first in range(count)]
     places = {node: place for group in groups for place, node in enumerate(group)}
     weights, shards, columns = Counter(shard_holders), dict[str, list[int]](), []
+    loads = shape.loads + shape.loads.sum() // (8 * len(shape.loads)) + 1  # an empty one costs too
     for group in groups:
         if own := [shard for shard, node in enumerate(shard_holders) if node in group]:
             shards |= dict.fromkeys(group, own)
             wanted = [group[places[holder] % len(group)] for holder in strip_holders]
             keepers = {strip: node for node in group for strip in kept.get(node, ())}
             wanted = [keepers.get(strip, node) for strip, node in enumerate(wanted)]
-            columns.append(_balanced(wanted, shape.loads, {n: weights[n] for n in group}))
-    return Grid(shards, list(zip(*columns, strict=True)))
+            columns.append(_balanced(wanted, loads, {n: weights[n] for n in group}))
+    return Grid(shards, list(zip(*columns, strict=True)), loads)
 
 
 def _cost(groups: int, nodes: int, shape: Shape) -> float:
@@ -106,7 +108,7 @@ def _balanced(wanted: list[str], loads: Array, weights: dict[str, int]) -> list[
     """Each strip's node: the one it wants, unless that has its share. Heavy strips choose first."""
     if len(weights) == 1:
         return wanted
-    sizes = (loads + loads.sum() // (8 * len(loads)) + 1).tolist()  # an empty strip costs too
+    sizes = loads.tolist()
     total, taken = sum(sizes) / sum(weights.values()), dict.fromkeys(weights, 0)
     able, chosen = [node for node in weights if weights[node]], list(wanted)
     for strip in np.argsort(-loads, kind="stable").tolist():

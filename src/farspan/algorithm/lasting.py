@@ -55,8 +55,11 @@ class Lasting(Protocol):
     async def rows(self, shard: int, count: int, places: Array) -> Shard:
         """Some rows of a shard that has identities."""
 
-    def get(self, order: TileOrder, shard: int) -> tuple[Kept, Crowded] | None:
+    def known(self, order: TileOrder, shard: int) -> Kept | None:
         """What an earlier job has left."""
+
+    async def get(self, order: TileOrder, shard: int) -> tuple[Kept, Crowded] | None:
+        """The same with the tiles, unless those turn out to be damaged."""
 
     def shards(self, order: TileOrder) -> list[int]:
         """Those that it has left anything of."""
@@ -165,14 +168,14 @@ class ByRow(NamedTuple):
 
     def patchable(self, shards: list[int]) -> dict[int, Kept]:
         """Those of which an earlier job has left tiles."""
-        found = {shard: self.lasting.get("row", shard) for shard in shards} if self.lasting else {}
-        return {shard: old[0] for shard, old in found.items() if old}
+        found = {shard: self.lasting and self.lasting.known("row", shard) for shard in shards}
+        return {shard: old for shard, old in found.items() if old}
 
     async def patched(
         self, shard: int, weighted: Callable[[Shard], Awaitable[Shard]]
     ) -> Long | None:
         """From an earlier job's tiles, if those have most of the rows."""
-        lasting, found = self.lasting, self.lasting and self.lasting.get("row", shard)
+        lasting, found = self.lasting, self.lasting and await self.lasting.get("row", shard)
         if not lasting or not found or found[1].shape[1] > self.layout.columns:
             return None
         if (identities := await lasting.identities(shard, self.shards)) is None:

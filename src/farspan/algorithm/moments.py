@@ -13,7 +13,7 @@ from farspan.codec import multiples
 from farspan.codec.exact import pack
 from farspan.codec.multiples import INTEGERS, narrowest
 from farspan.dataflow.messages import Message
-from farspan.dataflow.site import Arrays
+from farspan.dataflow.site import Arrays, Stored
 from farspan.kernels.tally import (
     CARRY,
     Tally,
@@ -84,28 +84,34 @@ def part_of_sums(sums: Array, band_width: int) -> Arrays:
     return *by_band(carries, None, len(sums), band_width)[:2], _NO_VALUES, sums.astype(np.uint8)
 
 
-def band_part(parts: Mapping[int, Arrays], band: int, span: slice) -> Arrays:
-    """One band of a node's shards' parts.
+def band_of(band: int, span: slice, part: Stored) -> Arrays:
+    """One band of a `shard_part`, as (columns within the band, values, sums)."""
+    starts, items, values, sums = part
+    own = slice(*starts[band : band + 2].tolist())
+    return items[own], values[own], sums[span]
+
+
+def band_part(parts: Mapping[int, Arrays], span: slice) -> Arrays:
+    """One band of a node's shards, from each one's `band_of`.
 
     Integers add up in any order, so their sums come first: the counts of the shards of ones, and
     any powers. Then come the other shards, as (shard, entries, columns of tally) and their arrays.
     """
-    width, integers = span.stop - span.start, any(p[2].dtype == np.int8 for p in parts.values())
+    width, integers = span.stop - span.start, any(p[1].dtype == np.int8 for p in parts.values())
     ones, powers = np.zeros(width, np.int64), np.zeros((width * integers, 3), np.int64)
     sizes, fields = [], []
-    for shard, (starts, items, values, whole) in parts.items():
-        part = slice(*starts[band : band + 2].tolist())
+    for shard, (items, values, whole) in parts.items():
         if values.dtype == _NO_VALUES.dtype:
-            add_counts(items[part], CARRY if len(whole) else 1, ones)
+            add_counts(items, CARRY if len(whole) else 1, ones)
             if len(whole):
-                ones += whole[span]
+                ones += whole
         elif values.dtype != np.int8:
-            fields.append((items[part], values[part], whole[span]))
-            sizes.append((shard, part.stop - part.start, len(whole[span])))
+            fields.append((items, values, whole))
+            sizes.append((shard, len(items), len(whole)))
         elif len(whole):
-            powers += whole[span]
+            powers += whole
         else:
-            add_powers(items[part], values[part], powers)
+            add_powers(items, values, powers)
     rest = [np.array(sizes), *map(np.concatenate, zip(*fields, strict=True))] if sizes else []
     return [narrowest(ones), narrowest(powers), *rest]
 

@@ -96,9 +96,10 @@ class Pooling:
         site, layout = self._site, self._layout
 
         async def on_this_node(band: int) -> Arrays:
-            parts = zip(tallies.units, await tallies.local(), strict=True)
-            own = {shard: part[1:] for shard, part in parts}
-            return await site.compute(moments.band_part, own, band, layout.band(band))
+            span = layout.band(band)
+            parts = await tallies.local(lambda part: moments.band_of(band, span, part[1:]))
+            own = dict(zip(tallies.units, parts, strict=True))
+            return await site.compute(moments.band_part, own, span)
 
         async def send(band: int) -> bytes:
             own = await site.compute(moments.site_tally, await by_node(band))

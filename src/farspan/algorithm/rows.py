@@ -80,7 +80,7 @@ class Rows:
         self.tiles = tiles
         self.scale = scale
         self._shares = shares
-        self._forward = Forward(site, layout, columns, tiles, scale)
+        self._forward = Forward(site, layout, columns, tiles, scale, grid.loads)
         self._transposed = Transposed(site, by_column, grid, split.holders)
 
     @classmethod
@@ -166,13 +166,10 @@ class Rows:
         async def score_all() -> None:
             if backward:
                 self._transposed.prefetch()
-            shards = scores.missing()
-            found = await self._forward.scores(shards, width, dtype, part)
-            for shard, z in zip(shards, found, strict=True):
-                await scores.put(shard, [z])
+            await self._forward.fill(scores, width, dtype, part)
 
         async def score(shard: int) -> Arrays:
-            while (found := site.cached(scores.name, shard)) is None:
+            while (found := await site.cached(scores.name, shard)) is None:
                 await site.shared.run(name, score_all, keep=False)
             return found
 
@@ -195,15 +192,16 @@ class Rows:
         """The site's `gram_rows` of some scores."""
 
         async def score_all() -> None:  # so that no block waits for another's strips
-            shards = self.tiles.units
-            await together(self.site.each(shards, block.part) for block in [*old, *new])
+            first = self.tiles.units[:1]  # a node scores all its shards at once
+            await together(block.part(shard) for block in [*old, *new] for shard in first)
 
         async def term(shard: int) -> Deferred:
             await self.site.shared.run(("scored", name), score_all)
             parts = await parts_of(old, shard), await parts_of(new, shard)
             return partial(gram_rows, *parts, precise)
 
-        return total(self.site, name, self.tiles.units, term)
+        values = sum(block.width for block in [*old, *new]) * self.count // len(self.shard_holders)
+        return total(self.site, name, self.tiles.units, term, read_bytes=4 * values)
 
     async def _sizes(self) -> Array:
         """Powers of two just above each item's typical term, and above its length: (2, D).

@@ -159,7 +159,12 @@ class Snapshot:
             tiles.drop()
             centred = partial(self._centred, columns, count)
             tiles = Parts(
-                site, "centred tiles", tiles.holders, centred, 2 * self._task_bytes(count)
+                site,
+                "centred tiles",
+                tiles.holders,
+                centred,
+                2 * self._task_bytes(count),
+                bulk=True,
             )
             by_column = ByColumn(site, tiles, None)
         scale = columns.scale if plain and not layout.textbook else 1.0
@@ -232,9 +237,10 @@ class Snapshot:
             return await site.compute((await read(shard)).laid_out, layout)
 
         holders = at_home(site.place(range(count)), site.members)
-        sizes = Parts(site, f"sizes {name}", holders, make_sizes, self._task_bytes(count))
-        tiles = Parts(site, by_row.name, holders, make_tiles, self._task_bytes(count))
-        tallies = Parts(site, f"tallies {name}", holders, make_tally, self._task_bytes(count))
+        task_bytes = self._task_bytes(count)
+        sizes = Parts(site, f"sizes {name}", holders, make_sizes, task_bytes)
+        tiles = Parts(site, by_row.name, holders, make_tiles, task_bytes, bulk=True)
+        tallies = Parts(site, f"tallies {name}", holders, make_tally, task_bytes, bulk=True)
         if self._lasting:
             for shard in set(self._lasting.shards("row")).difference(tiles.units):
                 self._lasting.forget("row", shard)
@@ -252,7 +258,7 @@ class Snapshot:
 
         async def on_this_node(_: int) -> Arrays:
             await read.patch_all()
-            return [part[0] for part in await read.tallies.local()]
+            return [size for (size,) in await read.tallies.local(lambda part: [part[0][:]])]
 
         async def count() -> bytes:
             return pack(np.sum([size for own in await by_node(0) for size in own], axis=0))

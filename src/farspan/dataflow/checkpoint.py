@@ -7,7 +7,7 @@ import numpy as np
 
 from farspan.dataflow.blocks import Block, Deferred
 from farspan.dataflow.parts import Parts, on_every_node
-from farspan.dataflow.site import Arrays, Make, Site
+from farspan.dataflow.site import Arrays, Make, Site, nothing
 
 
 class Checkpoint:
@@ -89,7 +89,7 @@ class Checkpoint:
 
     async def _restore(self) -> None:
         async def restore() -> None:
-            await self._site.each(self._needed, self._parts)
+            await self._site.each(self._needed, partial(self._parts.here, take=nothing))
 
         await self._site.shared.run(("restored", self._name), restore)
 
@@ -110,8 +110,8 @@ class Checkpoint:
         return []
 
     async def _cached(self, unit: int) -> Arrays:
-        return self._site.cached(self._name, unit) or []
+        return await self._site.cached(self._name, unit) or []
 
     async def _cached_units(self, _: int) -> Arrays:
         units = range(len(self._parts.holders))
-        return [np.flatnonzero([self._site.cached(self._name, unit) is not None for unit in units])]
+        return [np.flatnonzero([self._site.peek(self._name, unit) is not None for unit in units])]

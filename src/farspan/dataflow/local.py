@@ -7,10 +7,9 @@ from concurrent.futures import Executor
 from typing import TypeVar, TypeVarTuple
 
 import numpy as np
-from numpy.typing import DTypeLike
 
 from farspan.arrays import Array
-from farspan.dataflow.site import Address, Arrays, Site
+from farspan.dataflow.site import Address, Arrays, Site, Stored, Take, whole
 
 Args = TypeVarTuple("Args")
 T = TypeVar("T")
@@ -60,18 +59,19 @@ class LocalSite(Site):
     async def call(self, node: str, name: str, unit: int) -> Arrays:
         return await self.answer(name, unit)
 
-    def cached(self, name: str, unit: int) -> Arrays | None:
+    def peek(self, name: str, unit: int) -> Stored | None:
         return self._cache.get((name, unit))
 
-    async def keep(self, name: str, unit: int, arrays: Arrays) -> Arrays:
+    async def cached(self, name: str, unit: int, take: Take = whole) -> Arrays | None:
+        stored = self.peek(name, unit)
+        return None if stored is None else take(stored)
+
+    async def keep(self, name: str, unit: int, arrays: Arrays, bulk: bool = False) -> Arrays:
         return self._cache.setdefault((name, unit), arrays)
 
     def drop(self, name: str, units: Iterable[int]) -> None:
         for unit in units:
             self._cache.pop((name, unit), None)
-
-    async def allocate(self, shape: tuple[int, int], dtype: DTypeLike) -> Array:
-        return np.empty(shape, dtype)
 
     async def has(self, address: Address) -> bool:
         return self._mail.delivered[address, self.name].is_set()

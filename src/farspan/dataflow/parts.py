@@ -3,13 +3,14 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Sequence
+from functools import partial
 
 import numpy as np
 
 from farspan.arrays import Array
 from farspan.concurrency import together
 from farspan.dataflow.limbs import add_limbs, from_limbs
-from farspan.dataflow.site import Arrays, Make, Site
+from farspan.dataflow.site import Arrays, Make, Site, Take, nothing, whole
 
 
 class Parts:
@@ -17,32 +18,45 @@ class Parts:
 
     All nodes must define the same names, and a name must mean the same values in every attempt.
     `task_bytes` is the memory that making a part takes, or None if that only waits.
+    `bulk` is as for `Site.keep`.
     """
 
     def __init__(
-        self, site: Site, name: str, holders: list[str], make: Make, task_bytes: int | None = 0
+        self,
+        site: Site,
+        name: str,
+        holders: list[str],
+        make: Make,
+        task_bytes: int | None = 0,
+        bulk: bool = False,
     ) -> None:
         self.holders = holders
         self.units = [unit for unit, node in enumerate(holders) if node == site.node]
         self._site = site
         self.name = name
         self._make = make
+        self._bulk = bulk
         self._at_once = len(holders) if task_bytes is None else site.fitting(task_bytes)
         self._slots = asyncio.Semaphore(self._at_once)
-        site.define(name, self._here)
+        site.define(name, self.here)
 
     async def __call__(self, unit: int) -> Arrays:
         return await self._site.ask(self.holders[unit], self.name, unit)
 
-    async def local(self) -> list[Arrays]:
-        """All of this node's parts."""
-        site = self._site
-        found = [part for unit in self.units if (part := site.cached(self.name, unit)) is not None]
-        if len(found) == len(self.units):
-            return found
-        return await site.shared.run(
-            self.name, lambda: together(map(self._here, self.units)), False
-        )
+    async def here(self, unit: int, take: Take = whole) -> Arrays:
+        """What `take` reads of one of this node's parts."""
+        make = partial(self._make, unit)
+        return await self._site.kept(self.name, unit, make, self._slots, take, self._bulk)
+
+    async def local(self, take: Take = whole) -> list[Arrays]:
+        """The same of all of them."""
+
+        async def make_all() -> None:
+            await together(self.here(unit, nothing) for unit in self.missing())
+
+        if self.missing():
+            await self._site.shared.run(self.name, make_all, keep=False)
+        return [await self.here(unit, take) for unit in self.units]
 
     def lower_task_bytes(self, task_bytes: int) -> None:
         """Make more parts at once, now that they have turned out to take less."""
@@ -52,18 +66,15 @@ class Parts:
 
     def missing(self) -> list[int]:
         """This node's units that are not in its cache."""
-        return [unit for unit in self.units if self._site.cached(self.name, unit) is None]
+        return [unit for unit in self.units if self._site.peek(self.name, unit) is None]
 
     async def put(self, unit: int, arrays: Arrays) -> None:
         """Cache a part that its holder came by in another way."""
-        await self._site.keep(self.name, unit, arrays)
+        await self._site.keep(self.name, unit, arrays, self._bulk)
 
     def drop(self, units: Iterable[int] | None = None) -> None:
         """Free the cache. A part that is needed after all is computed again."""
         self._site.drop(self.name, range(len(self.holders)) if units is None else units)
-
-    async def _here(self, unit: int) -> Arrays:
-        return await self._site.kept(self.name, unit, lambda: self._make(unit), self._slots)
 
 
 def on_every_node(site: Site, name: str, make: Make) -> Callable[[int], Awaitable[list[Arrays]]]:
@@ -116,27 +127,34 @@ Term = Callable[[int], Awaitable[Callable[[], Array]]]
 
 
 def total(
-    site: Site, name: str, units: list[int], term: Term, limbs: int = 3
+    site: Site, name: str, units: list[int], term: Term, limbs: int = 3, read_bytes: int = 0
 ) -> Callable[[], Awaitable[Array]]:
     """The site's float64 sum of one small term for each unit, the same wherever those are.
 
     `units` are this node's. If no node has a unit, the sum is a scalar 0.
+    `read_bytes` is the size of a term's inputs, which take memory if they come from the disk.
     """
-    summed = total_limbs(site, f"limbs of {name}", units, term, limbs)
+    summed = total_limbs(site, f"limbs of {name}", units, term, limbs, read_bytes=read_bytes)
 
     async def convert(_: int) -> Arrays:
         return [await site.compute(from_limbs, await summed())]
 
     async def value() -> Array:
-        copy: Arrays = await site.shared.run(f"copy of {name}", lambda: whole(0), not site.leads)
+        copy: Arrays = await site.shared.run(f"copy of {name}", lambda: led(0), not site.leads)
         return copy[0]
 
-    whole = Parts(site, name, [site.leader], convert)
+    led = Parts(site, name, [site.leader], convert)
     return value
 
 
 def total_limbs(
-    site: Site, name: str, units: list[int], term: Term, limbs: int, scale: float = 1.0
+    site: Site,
+    name: str,
+    units: list[int],
+    term: Term,
+    limbs: int,
+    scale: float = 1.0,
+    read_bytes: int = 0,
 ) -> Callable[[], Awaitable[Array]]:
     """`total` times `scale`, before its limbs become a float."""
 
@@ -154,7 +172,7 @@ def total_limbs(
             work = await term(unit)
             sums.append(await site.compute(add, work, sums.pop() if sums else None))
 
-        await site.each(units, one)
+        await site.each(units, one, site.fitting(read_bytes * site.spills))
         return [await add_up(sums)] if sums else []
 
     async def value() -> Array:

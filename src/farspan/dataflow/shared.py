@@ -1,6 +1,7 @@
 """Work that several of an attempt's tasks need, done once."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Hashable
 from typing import Any, TypeVar, cast
 
@@ -14,6 +15,7 @@ class Shared:
 
     def __init__(self) -> None:
         self._tasks: dict[Hashable, asyncio.Future[Any]] = {}
+        self.locks = defaultdict[Hashable, asyncio.Lock](asyncio.Lock)  # for work that takes turns
         self.closed_by: Exception | None = None
 
     def start(self, key: Hashable, work: Callable[[], Awaitable[T]], keep: bool = True) -> None:

@@ -10,12 +10,12 @@ import asyncio
 from abc import ABC, abstractmethod
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable, Sequence
-from contextlib import AbstractContextManager, nullcontext
-from typing import Any, NamedTuple, TypeVar, TypeVarTuple
+from contextlib import nullcontext
+from typing import Any, NamedTuple, TypeVar, TypeVarTuple, cast
 
-from numpy.typing import DTypeLike
+import numpy as np
 
-from farspan.arrays import Array
+from farspan.arrays import Array, Sliceable
 from farspan.concurrency import first_of, together, together_within
 from farspan.dataflow.shared import Shared
 from farspan.errors import Unavailable
@@ -25,9 +25,33 @@ Args = TypeVarTuple("Args")
 T = TypeVar("T")
 Unit = TypeVar("Unit")
 
+_IN_MEMORY = np.ndarray, np.generic
+
 Arrays = Sequence[Array]
 Make = Callable[[int], Awaitable[Arrays]]
 """Computes one unit, such as a strip or a shard."""
+Stored = Sequence[Sliceable]
+"""A cached value as it lies. Its small arrays are in memory, and the others may be on disk."""
+Take = Callable[[Stored], Arrays]
+"""Reads what is wanted of a value. It runs on the event loop if that is in memory."""
+
+
+def is_on_disk(array: Sliceable) -> bool:
+    return not isinstance(array, _IN_MEMORY)
+
+
+def whole(stored: Stored) -> Arrays:
+    """The `Take` of everything."""
+    return [array[:] if is_on_disk(array) else cast(Array, array) for array in stored]
+
+
+def nothing(_: Stored) -> Arrays:
+    """The `Take` of one who only wants the value to exist."""
+    return []
+
+
+def bytes_of(stored: Stored) -> int:
+    return sum(array.nbytes for array in stored)
 
 
 class Address(NamedTuple):
@@ -67,6 +91,7 @@ class Site(ABC):
         self.tasks = tasks
         self.work_bytes = work_bytes
         self.device = device  # of this node's sparse products
+        self.spills = False  # whether its cache has outgrown its memory
         self.shared = Shared()
         self._makers: dict[str, Make] = {}
         self._defined: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)
@@ -76,13 +101,13 @@ class Site(ABC):
     async def run(self, program: Awaitable[T]) -> T:
         """Run this node's copy of the program, and whatever that starts in the background."""
 
-        async def whole() -> T:
+        async def everything() -> T:
             result = await program
             await together(self._background)
             return result
 
         try:
-            return await first_of(whole(), asyncio.shield(self._failure))
+            return await first_of(everything(), asyncio.shield(self._failure))
         except BaseException as error:
             self.close(error)
             raise
@@ -134,16 +159,23 @@ class Site(ABC):
         unit: int,
         make: Callable[[], Awaitable[Arrays]],
         slots: asyncio.Semaphore | None = None,
+        take: Take = whole,
+        bulk: bool = False,
     ) -> Arrays:
         """A value from this node's cache. If it is not there, it is made once, in a slot."""
 
         async def keep() -> Arrays:
             async with slots or nullcontext():
-                return await self.keep(name, unit, await make())
+                return await self.keep(name, unit, await make(), bulk)
 
-        if (found := self.cached(name, unit)) is not None:
-            return found
-        return await self.shared.run((name, unit), keep, keep=False)
+        while self.peek(name, unit) is not None:  # another may have made a damaged one anew
+            if (found := await self.cached(name, unit, take)) is not None:
+                return found
+        return take(await self.shared.run((name, unit), keep, keep=False))
+
+    def disk_bytes(self, name: str, unit: int) -> int:
+        """How much of a cached value is not in memory."""
+        return bytes_of(list(filter(is_on_disk, self.peek(name, unit) or ())))
 
     def fitting(self, task_bytes: int) -> int:
         """How many tasks of this size may run at once."""
@@ -180,24 +212,20 @@ class Site(ABC):
     # The node's cache, which outlasts attempts. Values never change.
 
     @abstractmethod
-    def cached(self, name: str, unit: int) -> Arrays | None:
-        """A value, if it is here."""
+    def peek(self, name: str, unit: int) -> Stored | None:
+        """A value, if it is here, for its sizes and its small arrays."""
 
     @abstractmethod
-    async def keep(self, name: str, unit: int, arrays: Arrays) -> Arrays:
-        """Cache a value, and return it as `cached` will."""
+    async def cached(self, name: str, unit: int, take: Take = whole) -> Arrays | None:
+        """A value, if it is here. One that turns out to be damaged is dropped."""
+
+    @abstractmethod
+    async def keep(self, name: str, unit: int, arrays: Arrays, bulk: bool = False) -> Arrays:
+        """Cache a value, and return it. `bulk` ones go to disk first, and are cheap to slice."""
 
     @abstractmethod
     def drop(self, name: str, units: Iterable[int]) -> None:
         """Forget values. Whoever still holds their arrays may go on using them."""
-
-    @abstractmethod
-    async def allocate(self, shape: tuple[int, int], dtype: DTypeLike) -> Array:
-        """An uninitialised array, in a file if memory is short. Keeping it takes no copy."""
-
-    def changing(self, arrays: Arrays) -> AbstractContextManager[None]:
-        """Allocated arrays may be changed only within this, so that files keep their checksums."""
-        return nullcontext()
 
     # The site's write-once messages, which outlast its nodes. All but `read` are for the leader.
 

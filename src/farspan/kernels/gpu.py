@@ -14,18 +14,10 @@ from farspan.errors import Unavailable
 from farspan.kernels import compact
 from farspan.kernels.card import Card
 from farspan.kernels.device import Device, Terms
-from farspan.kernels.gpu_operands import (
-    PIECE_BYTES,
-    Copies,
-    Dense,
-    Line,
-    Runs,
-    bytes_on_card,
-    part_of,
-)
+from farspan.kernels.gpu_operands import PIECE_BYTES, Copies, Dense, Line, Runs, bytes_on_card
 from farspan.kernels.jit import Array
 from farspan.kernels.narrow import SLAB, Narrow, fixed_type
-from farspan.kernels.runs import Crowded, slabs_of
+from farspan.kernels.runs import Crowded, part_of, slabs_of
 
 _SPARE_SHARE = 0.25  # of the card's memory, for dense sides, sums and streamed parts
 _BATCH_BYTES, _BATCH_SHARDS = 1 << 27, 1 << 12  # that one call has on the card for one launch

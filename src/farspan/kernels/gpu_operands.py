@@ -53,17 +53,6 @@ def bytes_on_card(shard: Crowded) -> int:
     return sum(array.nbytes for array in shard[2:]) + shard.lengths.nbytes
 
 
-def part_of(shard: Crowded, block: int, slabs: slice, targets: slice) -> Crowded:
-    """A copy of the runs of some slabs and of some whole blocks of targets."""
-    lengths = shard.lengths[slabs, targets]
-    lows = np.arange(0, lengths.shape[1], block)
-    starts = shard.starts[slabs, targets.start // block :][:, : len(lows)]
-    sizes = np.add.reduceat(lengths, lows, axis=1, dtype=np.int64)
-    spans = list(map(slice, starts.ravel().tolist(), (starts + sizes).ravel().tolist()))
-    gaps, values = (np.concatenate([a[:0], *(a[span] for span in spans)]) for a in shard[4:])
-    return Crowded(*shard[:2], sizes.cumsum().reshape(sizes.shape) - sizes, lengths, gaps, values)
-
-
 class Dense:
     """A `Narrow` with aligned rows, each slab's `unit_of` its scales, and their multiples of it."""
 

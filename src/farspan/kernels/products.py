@@ -10,6 +10,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from farspan.arrays import Sliceable
 from farspan.kernels import compact, runs, thin
 from farspan.kernels.dense import reciprocals
 from farspan.kernels.device import CPU, Device, OfStrip, Shard
@@ -22,13 +23,17 @@ __all__ = [
     "Tiles",
     "add_loadings",
     "add_scores",
+    "columns_of",
     "entries",
+    "is_crowded",
     "lay_out",
     "loadings",
     "narrow",
     "prepare_loadings",
     "rows_of",
     "scores",
+    "some_columns",
+    "some_strips",
     "transposed",
     "widen",
 ]
@@ -73,6 +78,33 @@ def transposed(tiles: Tiles, strips: Sequence[int] | None = None) -> Tiles:
     return thin.transposed(shard, chosen, int(widths.sum()))
 
 
+def some_columns(span: slice, tiles: Sequence[Sliceable]) -> Tiles:
+    """By row: a range as `add_scores` takes it, as a narrower matrix. A thin shard stays whole."""
+    if not is_crowded(tiles):
+        return [array[:] for array in tiles]
+    slabs = slice(span.start // SLAB, runs.slabs_of(span.stop))
+    part = runs.part_of(tiles, SLAB, slabs, slice(None))
+    return part._replace(shape=_narrowed(part.shape, span))
+
+
+def some_strips(strips: range, tiles: Sequence[Sliceable]) -> Tiles:
+    """By column: some adjacent strips, as a narrower matrix."""
+    shape = tiles[0][:]
+    _, columns, width = shape[:3].tolist()
+    span = slice(strips.start * width, min(strips.stop * width, columns))
+    if is_crowded(tiles):
+        part = runs.part_of(tiles, min(width, SLAB), slice(None), span)
+        return part._replace(shape=_narrowed(shape, span))
+    _, unit, all_starts, keys, values = tiles
+    starts = all_starts[strips.start : strips.stop + 1]
+    own = slice(int(starts[0]), int(starts[-1]))
+    return thin.Thin(_narrowed(shape, span), unit[:], starts - own.start, keys[own], values[own])
+
+
+def _narrowed(shape: Array, span: slice) -> Array:
+    return np.array([shape[0], span.stop - span.start, *shape[2:]], np.int64)
+
+
 def entries(tiles: Tiles) -> tuple[Array, Array, Array]:
     """The CSR arrays that `lay_out` was given. Values that are all the same come broadcast."""
     shard = _shard(tiles)
@@ -112,6 +144,10 @@ def add_scores(
 
 def rows_of(tiles: Tiles) -> int:
     return int(tiles[0][0])
+
+
+def columns_of(tiles: Tiles) -> int:
+    return int(tiles[0][1])
 
 
 def loadings(
@@ -154,5 +190,9 @@ def add_loadings(total: Array, part: Sequence[Array]) -> None:
     compact.add(total, part)
 
 
+def is_crowded(tiles: Sequence[Sliceable]) -> bool:
+    return len(tiles) == len(runs.Crowded._fields)
+
+
 def _shard(tiles: Tiles) -> Shard:
-    return (runs.Crowded if len(tiles) == len(runs.Crowded._fields) else thin.Thin)(*tiles)
+    return (runs.Crowded if is_crowded(tiles) else thin.Thin)(*tiles)

@@ -6,10 +6,12 @@ from the run's last source. In a run of bytes, `HOP` moves on without an entry, 
 run to a multiple of `STEP`. Beside real values, gaps take two bytes and need neither.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
+from farspan.arrays import Sliceable
 from farspan.kernels.jit import Array, element, frozen, inlined, kernel
 from farspan.kernels.narrow import SLAB
 from farspan.kernels.values import Values
@@ -71,6 +73,32 @@ def transposed(shard: Crowded, strips: Array, columns: int) -> Crowded:
     end = _by_column(*map(frozen, shard[2:]), blocks, *by_slot, *by_gap, *order)
     shape = np.array([rows, columns, width, min(rows, SLAB), largest], np.int64)
     return Crowded(shape, shard.unit, *cut(order, end))
+
+
+def part_of(shard: Sequence[Sliceable], block: int, slabs: slice, targets: slice) -> Crowded:
+    """The runs of some slabs and of some whole blocks of targets. It touches no others."""
+    shape, unit, all_starts, all_lengths, gaps, values = shard
+    count = all_lengths.shape[1]
+    first, stop, _ = targets.indices(count)
+    tops = count * np.arange(len(all_lengths))[slabs]
+    lengths = _joined(all_lengths.ravel(), tops + first, tops + stop).reshape(len(tops), -1)
+    lows = np.arange(0, stop - first, block)
+    starts = all_starts[slabs][:, first // block :][:, : len(lows)]
+    order = np.argsort(starts, axis=None, kind="stable")
+    sizes = np.add.reduceat(lengths, lows, axis=1, dtype=np.int64).ravel()[order]
+    spans = starts.ravel()[order], starts.ravel()[order] + sizes
+    own_starts = np.empty(starts.shape, np.int64)
+    own_starts.ravel()[order] = sizes.cumsum() - sizes
+    entries = _joined(gaps, *spans), _joined(values, *spans)
+    return Crowded(shape[:], unit[:], own_starts, lengths, *entries)
+
+
+def _joined(array: Sliceable, starts: Array, stops: Array) -> Array:
+    """Some spans, one after another. Those that touch are taken at once."""
+    apart = starts[1:] != stops[:-1]
+    spans = map(slice, starts[np.r_[True, apart]].tolist(), stops[np.r_[apart, True]].tolist())
+    parts = [array[span] for span in spans]
+    return np.concatenate(parts) if len(parts) > 1 else parts[0]
 
 
 def entries(shard: Crowded) -> tuple[Array, Array, Array]:

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import logging
 import secrets
-from collections import defaultdict
 from collections.abc import Awaitable, Callable
 
 import msgspec
@@ -12,12 +11,9 @@ import msgspec
 from farspan.border.exchange import Exchange
 from farspan.border.messages import MessageName
 from farspan.concurrency import first_of, together
-from farspan.dataflow.site import Address
 from farspan.errors import Unavailable
-from farspan.failpoints import failpoint
 from farspan.rows.service import RowService
-from farspan.runtime.calls import BEHIND, OPEN, VERIFY, Assignment
-from farspan.runtime.damage import Damage
+from farspan.runtime.calls import BEHIND, OPEN, Assignment
 from farspan.runtime.estimate import usual_rounds
 from farspan.runtime.order import Order, Progress
 from farspan.runtime.placement import paces, spare_gateway
@@ -37,7 +33,6 @@ Result = tuple[Solution, list[StagedBlock]]
 _TICK_S = 0.5
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.05, 2.0
 _OPEN_TIMEOUT_S = 30.0
-_VERIFY_TIMEOUT_S = 3600.0  # a node reads all its scratch files
 _TRIES_FOR_EACH_END = 3  # of a cut. The end that stays may lack rows that only the other has.
 
 logger = logging.getLogger(__name__)
@@ -54,7 +49,6 @@ class Attempts:
         exchange: Exchange,
         join: Join,
         stragglers: Stragglers,
-        damage: Damage,
         turns: Turns,
         last_shards: int,
     ) -> None:
@@ -64,9 +58,7 @@ class Attempts:
         self._exchange = exchange
         self._join = join
         self._stragglers = stragglers
-        self._damage = damage
         self._turns = turns
-        self._remade = defaultdict[int, set[Address]](set)  # by era
         self._last_shards = last_shards
         self._lags = Lags()
         self._slow: dict[str, Slowness] = {}  # as the present attempt was planned
@@ -92,42 +84,13 @@ class Attempts:
         config = self._host.config
         policy = await self._pinned("policy", msgspec.json.encode(config.policy))
         first_leader = (await self._pinned("leader", config.node.encode())).decode()
-        await self._damage.give_up(self._damage.holders().difference(self._host.log.live()))
-        first_era = int(await self._pinned("era", b"%d" % self._damage.era()))
         await timeline.recall()
         site, program = await self._assemble(policy, first_leader, timeline)
-        if (era := site.assignment.era) != first_era:
-            site.remade = self._remade[era]
         timeline.follow(site.waiting_on, site.trace)
-        try:
-            solution, receipts = await first_of(program(), self._watch(site, timeline))
-        except Unavailable:
-            raise
-        except Exception:
-            await self._verify(site)  # damage may be the cause
-            raise
-        await self._verify(site)
+        solution, receipts = await first_of(program(), self._watch(site, timeline))
         timeline.end_phase()
         blocks = [msgspec.msgpack.decode(receipt, type=StagedBlock) for receipt in receipts]
         return solution, sorted(blocks, key=lambda block: block.index)
-
-    async def _verify(self, site: NodeSite) -> None:
-        """Raise `Unavailable` if the attempt may have read a damaged scratch file."""
-        host, era = self._host, site.assignment.era
-        failpoint("engine.before_verify")
-
-        async def ask(node: str) -> None:
-            try:
-                await host.call_while_up(node, VERIFY, era, _VERIFY_TIMEOUT_S)
-            except Unavailable:
-                if node in site.nodes:
-                    raise
-                await self._damage.give_up({node})
-
-        await host.log.sync()
-        await together(map(ask, {*site.nodes, *self._damage.holders()}))
-        await host.log.sync()
-        await self._damage.check(era)
 
     async def _pinned(self, kind: str, own: bytes) -> bytes:
         """What the leader that began the job noted, before anything depended on it."""
@@ -152,7 +115,6 @@ class Attempts:
                 order=self._order,
                 policy=policy,
                 attempt=secrets.randbits(62),
-                era=self._damage.era(),
                 leader=leader,
                 size_bound=self._rows.size_bound(self._order.cut),
                 last_shards=self._last_shards,

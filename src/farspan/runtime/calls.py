@@ -17,7 +17,6 @@ class Assignment(Struct, frozen=True, kw_only=True):
     order: Order
     policy: bytes  # that the job began under at this site, as JSON
     attempt: int
-    era: int = 0  # of the site's scratch; see `runtime.damage`
     leader: str
     size_bound: tuple[int, int]  # of the snapshot's rows and entries
     last_shards: int = 0  # of the last job on the dataset, if the leader knows
@@ -55,8 +54,6 @@ class Reply(Struct, frozen=True, array_like=True):
 
 OPEN: Method[Assignment, bool] = Method("runtime.open", Assignment, bool)
 CALL: Method[Call, Reply] = Method("runtime.call", Call, Reply)
-VERIFY: Method[int, None] = Method("runtime.verify", int, None)
-"""Checks a node's scratch files. Raises if anything of that era may rest on a damaged one."""
 PACE: Method[None, float] = Method("runtime.pace", None, float)
 """Runs one trial of the node's pace."""
 STALLED: Method[None, float] = Method("runtime.stalled", None, float)

@@ -14,7 +14,6 @@ from farspan.algorithm import lasting
 from farspan.algorithm.job import Shard
 from farspan.algorithm.lasting import Kept, TileOrder
 from farspan.arrays import Array
-from farspan.concurrency import together
 from farspan.dataflow.site import Arrays
 from farspan.errors import FarspanError
 from farspan.failpoints import level
@@ -90,21 +89,14 @@ class TileCache:
                 if not self._scratch.move(entry.key, key):
                     del self._entries[slot]
 
-    def get(self, slot: Slot) -> tuple[Kept, Crowded] | None:
+    def known(self, slot: Slot) -> Kept | None:
         entry = self._entries.get(slot)
-        tiles = entry and self._scratch.peek(entry.key)
+        return entry.kept if entry and self._scratch.peek(entry.key) else None
+
+    async def get(self, slot: Slot) -> tuple[Kept, Crowded] | None:
+        entry = self._entries.get(slot)
+        tiles = entry and await self._scratch.fetch(entry.key)
         return (entry.kept, Crowded(*tiles)) if entry and tiles else None
-
-    async def check(self, matrix: Matrix) -> None:
-        """Before a job uses the tiles that others have left."""
-        await together(self._check(slot) for slot in self.slots() if slot.matrix == matrix)
-
-    async def _check(self, slot: Slot) -> None:
-        entry = self._entries.get(slot)
-        if entry and self._scratch.has_files(entry.key):
-            await self._host.compute(self._scratch.get, entry.key)
-            if self._scratch.damaged:
-                self.forget(slot)
 
     def set(self, slot: Slot, entry: Entry) -> None:
         self.forget(slot)
@@ -114,15 +106,6 @@ class TileCache:
         """A job that still runs keeps its own."""
         if (entry := self._entries.pop(slot, None)) and entry.key.job == NO_JOB:
             self._scratch.drop(entry.key)
-
-    def forget_all(self) -> None:
-        for slot in self.slots():
-            self.forget(slot)
-
-    def unused_keys(self) -> list[Key]:
-        """Of the tiles that no running job can have read."""
-        entries, running = self._entries.items(), self._running.values()
-        return [entry.key for slot, entry in entries if slot.matrix not in running]
 
     def slots(self) -> list[Slot]:
         return list(self._entries)
@@ -194,9 +177,8 @@ class TileCache:
 
     async def _renew(self, slot: Slot, listings: dict[tuple[Cut, int, int], Listing]) -> None:
         """Keep the rows of the earliest cut that can still be read. All nodes pick the same."""
-        await self._check(slot)
-        entry, found = self._entries.get(slot), self.get(slot)
-        if not entry or not found or not (ledger := self._ledger(slot.matrix)):
+        entry, ledger = self._entries.get(slot), self._ledger(slot.matrix)
+        if not entry or not ledger or not (found := await self.get(slot)):
             return
         old = entry.cut
         first_day = old.first_day
@@ -230,9 +212,6 @@ class JobTiles:
         self._matrix = Matrix(job.cut.dataset, generation, job.model.weighting)
         cache.open(job.job, self._matrix)
 
-    async def check(self) -> None:
-        await self._cache.check(self._matrix)
-
     def note_shards(self, count: int) -> None:
         self._cache.shards[self._cut.dataset] = count
 
@@ -245,8 +224,11 @@ class JobTiles:
         only = Only(listing.key_hashes[places], listing)
         return Shard(*await on_disk("rows", self._cache.rows.shard(self._cut, shard, count, only)))
 
-    def get(self, order: TileOrder, shard: int) -> tuple[Kept, Crowded] | None:
-        return self._cache.get(Slot(self._matrix, order, shard))
+    def known(self, order: TileOrder, shard: int) -> Kept | None:
+        return self._cache.known(Slot(self._matrix, order, shard))
+
+    async def get(self, order: TileOrder, shard: int) -> tuple[Kept, Crowded] | None:
+        return await self._cache.get(Slot(self._matrix, order, shard))
 
     def shards(self, order: TileOrder) -> list[int]:
         return sorted(s.shard for s in self._cache.slots() if s[:2] == (self._matrix, order))
@@ -255,7 +237,7 @@ class JobTiles:
         self, order: TileOrder, shard: int, kept: Kept, name: str, tiles: Arrays
     ) -> Arrays:
         self.forget(order, shard)
-        stored = await self._site.keep(name, shard, tiles)
+        stored = await self._site.keep(name, shard, tiles, bulk=True)
         entry = Entry(kept, self._site.key(name, shard), self._cut)
         self._cache.set(Slot(self._matrix, order, shard), entry)
         return stored

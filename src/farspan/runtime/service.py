@@ -11,15 +11,14 @@ from farspan.algorithm.job import Job
 from farspan.algorithm.layout import BUILD_BYTES_PER_ENTRY, Layout, shard_count
 from farspan.algorithm.solve import solve
 from farspan.border.exchange import Exchange
-from farspan.concurrency import first_of, together_within
+from farspan.concurrency import first_of
 from farspan.errors import FarspanError, NotFound, Refused, Unavailable
 from farspan.exposure.service import Budget
 from farspan.heap import release_above, release_freed_memory
 from farspan.kernels.device import Device
 from farspan.rows.service import RowService
 from farspan.runtime.attempts import Attempts, Result
-from farspan.runtime.calls import CALL, OPEN, VERIFY, Assignment, Call, Reply
-from farspan.runtime.damage import Damage
+from farspan.runtime.calls import CALL, OPEN, Assignment, Call, Reply
 from farspan.runtime.lasting import NO_JOB, JobTiles, TileCache
 from farspan.runtime.memory import Shape, divide, divide_among, least_share
 from farspan.runtime.order import Order, Progress
@@ -41,6 +40,10 @@ _TRIM_EVERY_S, _TRIM_SHARE = 0.2, 0.9  # of the memory budget
 _REPLAYED_PER_S = 5e7  # entries of the result, and of one node's rows
 
 
+class _Retired(msgspec.Struct):
+    """Site logs of releases up to 0.6.0 have a table of scratch files, which no longer matters."""
+
+
 class Engine:
     """Holds one `NodeSite` for each job, which each new attempt replaces."""
 
@@ -54,7 +57,7 @@ class Engine:
         self._scratch = Scratch(host.config.data_dir / "scratch")
         rows.store.caches.append(self._drop_erased)  # first, since it hands tiles to their cache
         self.tiles = TileCache(host, rows, self._scratch)
-        self._damage = Damage(host, self._scratch, self._start_over)
+        host.log.table("scratch", _Retired, Any, _Retired(), lambda *_: None)
         self._secret = Secret(host)
         self._stragglers = Stragglers(host)
         self._turns = Turns()
@@ -67,7 +70,6 @@ class Engine:
         self._working: dict[NodeSite, tuple[int, Shape]] = {}  # with the budget that each may use
         host.rpc.serve(OPEN, self._open)
         host.rpc.serve(CALL, self._serve)
-        host.rpc.serve(VERIFY, self._verify)
 
     async def run(
         self, order: Order, exchange: Exchange, on_progress: Callable[[Progress], None]
@@ -82,7 +84,6 @@ class Engine:
             exchange,
             self._join,
             self._stragglers,
-            self._damage,
             self._turns,
             shards,
         )
@@ -127,18 +128,6 @@ class Engine:
             self._sites.pop(job).close()
             self.tiles.close(job)
 
-    def _start_over(self) -> None:
-        for site in self._sites.values():
-            site.close(self._damage.error())
-        self.tiles.forget_all()
-        self._host.spawn(self._clean_up())
-
-    async def _verify(self, era: int) -> None:
-        checks = self._scratch.checks(unread=self.tiles.unused_keys())
-        slots = asyncio.Semaphore(self._host.config.threads)
-        await together_within(slots, self._host.compute, checks)
-        await self._damage.check(era)
-
     async def _clean_up(self) -> None:
         for _ in range(2):  # again, for what the jobs' last threads put there meanwhile
             self._scratch.drop_where(self._is_left_over)
@@ -148,16 +137,13 @@ class Engine:
             await self._host.io(release_freed_memory)
 
     def _is_left_over(self, key: Key) -> bool:
-        site = self._sites.get(key.job)
-        return key.job != NO_JOB and (site is None or site.assignment.era != key.era)
+        return key.job != NO_JOB and key.job not in self._sites
 
     def _join(
         self, assignment: Assignment, exchange: Exchange | None, timeline: Timeline | None
     ) -> tuple[NodeSite, Callable[[], Coroutine[Any, Any, tuple[Solution, list[bytes]]]]]:
         """This node's view of an attempt, and its copy of the program."""
         order, config = assignment.order, self._host.config
-        if assignment.era != self._damage.era():
-            raise self._damage.error()
         if assignment.policy != msgspec.json.encode(config.policy):
             raise Refused(
                 f"site {config.site}: node {config.node} has another policy than the one that the "
@@ -183,7 +169,6 @@ class Engine:
         site = NodeSite(
             self._host,
             self._scratch,
-            self._damage,
             assignment,
             memory,
             exchange,
@@ -192,13 +177,7 @@ class Engine:
         )
         arithmetic = self._host.log.arithmetic()
         source = NodeSource(
-            assignment,
-            self._rows,
-            self._versions,
-            self.budget,
-            arithmetic,
-            timeline,
-            site.begin_phase,
+            assignment, self._rows, self._versions, self.budget, arithmetic, timeline
         )
         if exchange is not None:
             source.payer = self.budget.payer(
@@ -216,18 +195,13 @@ class Engine:
         self._sites[order.job] = site
         tiles = JobTiles(self.tiles, site)
 
-        async def solving() -> tuple[Solution, list[bytes]]:
-            await tiles.check()
-            await self._damage.check(assignment.era)
-            return await solve(site, job, source, tiles)
-
         async def program() -> tuple[Solution, list[bytes]]:
             current.set(site.trace)
             upkeep = first_of(self._trim_heap(), site.trace.watch_loop())
             self._working[site] = budget_bytes, shape
             self._share_memory()
             try:
-                return await site.run(first_of(solving(), upkeep))
+                return await site.run(first_of(solve(site, job, source, tiles), upkeep))
             finally:
                 del self._working[site]
                 self._share_memory()
@@ -251,7 +225,7 @@ class Engine:
         self._scratch.check()
         log = self._host.log
         await log.until(lambda: log.caught_up and log.applied_index >= assignment.order.cut.index)
-        await log.until(lambda: self._secret.known and self._damage.era() >= assignment.era)
+        await log.until(lambda: self._secret.known)
         known = self._sites.get(assignment.order.job)
         if known is None or known.assignment.attempt != assignment.attempt:
             self._host.spawn(_follow(self._join(assignment, None, None)[1]()))

@@ -3,26 +3,24 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Sequence
-from contextlib import AbstractContextManager
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import TypeVar, TypeVarTuple
 
 import numpy as np
-from numpy.typing import DTypeLike
 
 from farspan.arrays import Array
 from farspan.border.exchange import Exchange
 from farspan.border.messages import ROUND_KINDS, MessageName
-from farspan.dataflow.site import Address, Arrays, Site
-from farspan.errors import Refused, Unavailable
+from farspan.dataflow.site import Address, Arrays
+from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
 from farspan.kernels.device import Device
 from farspan.runtime.calls import CALL, Assignment, Call, Clock, Reply
-from farspan.runtime.damage import Damage
 from farspan.runtime.memory import Memory
 from farspan.runtime.placement import place
-from farspan.runtime.scratch import Key, Scratch
+from farspan.runtime.scratch import Scratch
+from farspan.runtime.scratch_site import ScratchSite
 from farspan.runtime.trace import Trace, current
 from farspan.runtime.turns import Turns
 from farspan.sitelog.host import Host
@@ -33,14 +31,13 @@ T = TypeVar("T")
 _MESSAGES = "disk: messages"
 
 
-class NodeSite(Site):
+class NodeSite(ScratchSite):
     """Lives for one attempt. Only the leader, which is also the gateway, has the `exchange`."""
 
     def __init__(
         self,
         host: Host,
         scratch: Scratch,
-        damage: Damage,
         assignment: Assignment,
         memory: Memory,
         exchange: Exchange | None,
@@ -56,15 +53,11 @@ class NodeSite(Site):
         self.assignment = assignment
         self.clock = Clock()
         self.trace = Trace()
-        self.remade: set[Address] | None = None
-        """If the job has met damage: the site's messages made since. Only those count as stored."""
         self._host = host
         self._turns = turns
         self._scratch = scratch
-        self._damage = damage
-        self._checked: set[Key] = set()  # in this phase
         self._job = assignment.order.job
-        self._kept_bytes = memory.kept_bytes
+        self._memory = memory
         self._gateway = exchange
         self._stored = defaultdict[Address, asyncio.Event](asyncio.Event)
         self._wanted: set[Address] = set()
@@ -72,7 +65,7 @@ class NodeSite(Site):
 
     def resize(self, memory: Memory) -> None:
         """Work that has begun keeps its size."""
-        self.tasks, self.work_bytes, self._kept_bytes = memory
+        self.tasks, self.work_bytes, self._memory = memory.tasks, memory.work_bytes, memory
 
     def place(self, units: Sequence[int]) -> list[str]:
         return place(units, self.assignment.threads, self.assignment.pace)
@@ -127,69 +120,12 @@ class NodeSite(Site):
         self.clock.network_s += (time.perf_counter() - start - reply.busy_s) / self.tasks
         return reply
 
-    def key(self, name: str, unit: int) -> Key:
-        return Key(self._job, name, unit, self.assignment.era)
-
-    def begin_phase(self) -> None:
-        """Each value on disk is checked before its first use in a phase, which also reads it in."""
-        self._checked.clear()
-
-    def cached(self, name: str, unit: int) -> Arrays | None:
-        return self._scratch.peek(self.key(name, unit))
-
-    async def kept(
-        self,
-        name: str,
-        unit: int,
-        make: Callable[[], Awaitable[Arrays]],
-        slots: asyncio.Semaphore | None = None,
-    ) -> Arrays:
-        key = self.key(name, unit)
-        if key not in self._checked and self._scratch.has_files(key):
-            await self.shared.run(key, partial(self._check, key), keep=False)
-        return await super().kept(name, unit, make, slots)
-
-    async def _check(self, key: Key) -> None:
-        await self.compute(self._scratch.get, key)
-        await self._damage.check(key.era)
-        self._checked.add(key)
-
-    async def keep(self, name: str, unit: int, arrays: Arrays) -> Arrays:
-        key, start = self.key(name, unit), time.perf_counter()
-        if (kept := self._scratch.hold(key, arrays, self._kept_bytes)) is not None:
-            return kept
-        kept = await self._on_disk(self._scratch.spill, key, arrays)
-        self.clock.disk_s += (time.perf_counter() - start) / self._host.config.threads
-        return kept
-
-    def drop(self, name: str, units: Iterable[int]) -> None:
-        self._scratch.drop(*(self.key(name, unit) for unit in units))
-
-    async def allocate(self, shape: tuple[int, int], dtype: DTypeLike) -> Array:
-        self._scratch.ask_for(shape[0] * shape[1] * np.dtype(dtype).itemsize, self._kept_bytes)
-        return await self._on_disk(self._scratch.allocate, shape, np.dtype(dtype), self._kept_bytes)
-
-    def changing(self, arrays: Arrays) -> AbstractContextManager[None]:
-        return self._scratch.changing(arrays)
-
     async def has(self, address: Address) -> bool:
-        if self.remade is not None and address not in self.remade:
-            return False
         return await self._exchange.has(MessageName(*address))
 
     async def store(self, address: Address, payload: bytes) -> None:
         failpoint("engine.before_message")
-        try:
-            await self.trace.wait(_MESSAGES, self._exchange.put(MessageName(*address), payload))
-        except Refused as error:
-            if self.remade is None:
-                raise
-            raise Refused(
-                f"{self._damage.error()}, and {address} was made from it. Submit the job again; "
-                "the log of that site's node names the disk"
-            ) from error
-        if self.remade is not None:
-            self.remade.add(address)
+        await self.trace.wait(_MESSAGES, self._exchange.put(MessageName(*address), payload))
         failpoint("engine.after_message")
 
     def offer(self, address: Address, to: Sequence[str]) -> None:
@@ -226,10 +162,10 @@ class NodeSite(Site):
         payload = await self.trace.wait(_MESSAGES, self._exchange.read(MessageName(*address)))
         return np.frombuffer(payload, np.uint8)
 
-    async def _on_disk(self, fn: Callable[[*Args], T], *args: *Args) -> T:
-        result = await self.trace.wait("disk: scratch", self._host.io(fn, *args))
-        if not self._scratch.is_cleared:
-            await self._damage.declare_files()
+    async def _on_disk(self, work: Awaitable[T]) -> T:
+        start = time.perf_counter()
+        result = await self.trace.wait("disk: scratch", work)
+        self.clock.disk_s += (time.perf_counter() - start) / self.tasks
         return result
 
     @property

@@ -1,7 +1,5 @@
 """What the algorithm gets from a site's rows and versions, on one of its real nodes."""
 
-from collections.abc import Callable
-
 import msgspec
 
 from farspan.algorithm.job import Shard
@@ -28,7 +26,6 @@ class NodeSource:
         budget: Budget,
         arithmetic: str,
         timeline: Timeline | None,
-        on_phase: Callable[[], None],
     ) -> None:
         self.size_bound = assignment.size_bound
         self.arithmetic = arithmetic
@@ -38,7 +35,6 @@ class NodeSource:
         self._rows = rows
         self._versions = versions
         self._timeline = timeline
-        self._on_phase = on_phase
         self.payer: Payer | None = None
 
     async def shard(self, index: int, count: int) -> Shard:
@@ -78,7 +74,6 @@ class NodeSource:
         await self._rows.note_blocking_row(self._order.job, self._order.cut, key_hash, cause)
 
     def begin(self, phase: str, round: int | None = None) -> None:
-        self._on_phase()
         if self._timeline is not None:
             self._timeline.begin(phase, round)
 

@@ -1,195 +1,213 @@
-"""Keeps arrays in nameless mapped files, which are used again once their array is gone.
+"""Keeps arrays in files, and checks whatever it reads from them before anyone can use it.
 
-Writing over cached pages costs a fraction of what fresh ones do. Each file has a checksum from the
-time that it is written. No file is written over or closed before it has been checked against that,
-so damage that any reader may have seen is found by `verify` at the latest.
+Reads and writes go past the page cache, so a node's memory is only what the node itself holds.
+All of them block, and are thread-safe.
 """
 
+import fcntl
 import gc
 import math
-import mmap
 import os
 import tempfile
 import threading
 import weakref
-import zlib
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
-from dataclasses import dataclass, field
-from functools import partial
+from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
-from typing import IO, Any
+from typing import Any
 
 import numpy as np
+from xxhash import xxh3_64_intdigest
 
 from farspan.arrays import Array
+from farspan.disk import reading_from
+from farspan.kernels.jit import aligned
 
-_MOST_WASTE = 1.25  # a file may be this much larger than its array
-_HEADROOM = 1.04  # since shards differ a little in size
+PAGE_BYTES = 2**12  # direct transfers start and end on a multiple of this
+SLICED_BLOCK_BYTES = 2**16  # for each checksum, in an array that is read in slices
+WHOLE_BLOCK_BYTES = 2**22  # the same in any other, and the most that one transfer moves
 
 
-@dataclass(eq=False)
+class Damaged(Exception):
+    """A file did not give back what was written to it."""
+
+
 class _File:
-    file: IO[bytes]
-    mapped: mmap.mmap
-    size_bytes: int = 0  # of its array
-    checksum: int | None = None  # none while it is written, and after its last check
-    era: int = 0  # in which it was lent
-    lock: threading.Lock = field(default_factory=threading.Lock)  # held while it is checked
+    """It has no name, and stays open for as long as an array or a reader refers to it."""
 
-    def read_checksum(self) -> int:
-        return zlib.crc32(memoryview(self.mapped)[: self.size_bytes])
+    def __init__(self, spill: "Spill") -> None:
+        spill.folder.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryFile(dir=spill.folder) as file:
+            self.descriptor = os.dup(file.fileno())
+        self.spill = spill
+        self.give_up = weakref.finalize(self, spill.unused.append, self.descriptor)
+        with suppress(OSError):  # some file systems, such as an older tmpfs, have only the cache
+            fcntl.fcntl(self.descriptor, fcntl.F_SETFL, os.O_DIRECT)
+
+    def write(self, pages: Array, offset: int) -> None:
+        done = 0
+        while done < len(pages):
+            done += os.pwrite(self.descriptor, pages[done:].data, offset + done)
+
+    def read(self, offset: int, size_bytes: int) -> Array:
+        pages = self.spill.buffer(size_bytes)
+        for done in range(0, size_bytes, WHOLE_BLOCK_BYTES):
+            part = pages[done : done + WHOLE_BLOCK_BYTES].data
+            try:
+                with reading_from(self.spill.folder):
+                    read_bytes = os.preadv(self.descriptor, [part], offset + done)
+            except OSError as error:
+                raise Damaged(error.strerror) from error
+            if read_bytes < len(part):
+                raise Damaged("the file ends early")
+        return pages
+
+
+class DiskArray:
+    """An `arrays.Sliceable`. Taking a slice reads and checks it, and may raise `Damaged`.
+
+    The checksums stay in memory, so a write that the disk lost or misplaced is found too.
+    """
+
+    def __init__(
+        self,
+        file: _File,
+        offset: int,
+        block_bytes: int,
+        checksums: Array,
+        shape: tuple[int, ...],
+        dtype: np.dtype[Any],
+    ) -> None:
+        self._place = file, offset, block_bytes, checksums
+        self.shape = shape
+        self.dtype = dtype
+        self.nbytes = math.prod(shape) * dtype.itemsize
+        self._reading = threading.Lock()
+        self._whole: weakref.ref[Array] | None = None
+
+    def __len__(self) -> int:
+        return self.shape[0]
+
+    def ravel(self) -> "DiskArray":
+        return DiskArray(*self._place, (math.prod(self.shape),), self.dtype)
+
+    def __getitem__(self, rows: slice) -> Array:
+        start, stop, step = rows.indices(len(self))
+        assert step == 1
+        row_bytes = self.nbytes // len(self)
+        if stop <= start:
+            return np.empty((0, *self.shape[1:]), self.dtype)
+        if stop - start == len(self):
+            data = self._all_blocks()[: self.nbytes]
+        else:
+            block_bytes = self._place[2]
+            first, skipped = divmod(start * row_bytes, block_bytes)
+            blocks = self._blocks(first, -(-stop * row_bytes // block_bytes))
+            data = blocks[skipped : skipped + (stop - start) * row_bytes]
+        return data.view(self.dtype).reshape(-1, *self.shape[1:])
+
+    def _all_blocks(self) -> Array:
+        """Those who need the whole array at the same time share one copy."""
+        with self._reading:
+            if self._whole is None or (data := self._whole()) is None:
+                data = self._blocks(0, len(self._place[3]))
+                self._whole = weakref.ref(data)
+            return data
+
+    def _blocks(self, first: int, stop: int) -> Array:
+        file, offset, block_bytes, checksums = self._place
+        low, high = first * block_bytes, min(stop * block_bytes, _paged(self.nbytes))
+        data = file.read(offset + low, high - low)
+        if _checksums(data, block_bytes) != checksums[first:stop].tolist():
+            raise Damaged("a checksum differs")
+        return data
 
 
 class Spill:
-    """Thread-safe. Spare files go as new ones come, once they take as much as those in use."""
+    """The files of one folder, and the buffers that have been read from them."""
 
     def __init__(self, folder: Path) -> None:
-        self._folder = folder
-        self._open: set[_File] = set()
-        self._lent: dict[int, _File] = {}  # by the id of the array that is the base of its views
-        self._returned: deque[_File] = deque()  # by any thread, at any time, so without the lock
-        self._spare: list[_File] = []
-        self._lent_bytes = 0  # in files that have not come back
+        self.folder = folder
+        self.unused = deque[int]()  # descriptors; closing one may block, so it waits for a writer
+        self.written_bytes = self.read_bytes = 0  # so far
+        self._buffer_bytes = 0
+        self._freed = deque[int]()  # buffers' sizes; they come at any time, so without the lock
+        self._dropped = weakref.WeakSet[_File]()
         self._lock = threading.Lock()
-        self._era = 0
-        self._damaged_era: int | None = None
 
-    @property
-    def damaged(self) -> bool:
-        """Whether any file has failed a check since `start_over`."""
-        return self._damaged_era == self._era
-
-    @property
-    def is_empty(self) -> bool:
-        """Whether no file awaits its last check."""
-        return not self._open
-
-    def start_over(self) -> None:
-        """Check only the files that are written from now on. Nothing may rest on the others."""
-        self._era += 1
-
-    def write(self, array: Array) -> Array:
-        """A read-only copy of a non-empty array. Raises `OSError` if the disk fails."""
-        data = np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
-
-        def fill(file: IO[bytes]) -> None:
-            size_bytes = file.seek(0, os.SEEK_END)
-            file.seek(0)
-            file.write(data)
-            if file.truncate() < size_bytes:  # the copy may outlast rows that the rest had
-                file.truncate(size_bytes)
-
-        copy = self._lend(array.shape, array.dtype, fill, zlib.crc32(data))
-        copy.flags.writeable = False
-        return copy
-
-    def allocate(self, shape: tuple[int, int], dtype: np.dtype[Any]) -> Array:
-        """An uninitialised array. Its blocks are reserved, so a full disk cannot fault a write."""
-        size_bytes = math.prod(shape) * dtype.itemsize
-        return self._lend(shape, dtype, lambda f: os.posix_fallocate(f.fileno(), 0, size_bytes))
-
-    @contextmanager
-    def changing(self, arrays: Iterable[Array]) -> Iterator[None]:
-        """Check allocated arrays before they are changed, and take their checksums after."""
-        files = self._files_of(arrays)
-        for file in files:
-            self._check(file, last=True)
-        yield
-        for file in files:
-            file.checksum = file.read_checksum()
-
-    def has_any(self, arrays: Iterable[Array]) -> bool:
-        """Whether any of the arrays lies in a file."""
-        return bool(self._files_of(arrays))
-
-    def verify(self, arrays: Iterable[Array]) -> None:
-        """Check the files of arrays. A mismatch sets `damaged`."""
-        for file in self._files_of(arrays):
-            self._check(file)
-
-    def checks(self, unread: Iterable[Array]) -> list[Callable[[], None]]:
-        """The work of checking every file, but those of the `unread` arrays."""
-        with self._lock:
-            files = self._open.difference(self._files_of(unread))
-        return [partial(self._check, file) for file in files]
-
-    def _files_of(self, arrays: Iterable[Array]) -> list[_File]:
-        return [file for array in arrays if (file := self._lent.get(id(array.base)))]
-
-    def _check(self, file: _File, last: bool = False) -> None:
-        with file.lock:
-            era, checksum = file.era, file.checksum
-            if era == self._era and checksum is not None and checksum != file.read_checksum():
-                self._damaged_era = max(era, self._damaged_era or 0)
-            if last:
-                file.checksum = None
-
-    def _lend(
-        self,
-        shape: tuple[int, ...],
-        dtype: np.dtype[Any],
-        fill: Callable[[IO[bytes]], None],
-        checksum: int | None = None,
-    ) -> Array:
-        self._folder.mkdir(parents=True, exist_ok=True)
-        size_bytes = math.prod(shape) * dtype.itemsize
-        spare = self._take(size_bytes)
-        file = spare.file if spare else tempfile.TemporaryFile(dir=self._folder)  # noqa: SIM115
+    def write(self, arrays: Sequence[Array], block_bytes: int) -> list[DiskArray]:
+        """Put non-empty arrays into one new file. Raises `OSError` if the disk fails."""
+        self._close_unused()
+        file, offset, written = _File(self), 0, []
         try:
-            fill(file)
-            if spare is None:
-                file.truncate(int(_HEADROOM * size_bytes))
-                spare = _File(file, mmap.mmap(file.fileno(), 0))
-                with suppress(OSError):  # on a virtual machine, small pages fill 7 times slower
-                    spare.mapped.madvise(mmap.MADV_HUGEPAGE)
+            for array in arrays:
+                checksums = _write(file, offset, array, block_bytes)
+                place = file, offset, block_bytes, checksums
+                written.append(DiskArray(*place, array.shape, array.dtype))
+                offset += _paged(array.nbytes)
         except OSError:
-            spare = None  # the error's traceback must not keep a full disk full
-            file.close()
+            file.give_up()  # the error's traceback must not keep a full disk full
             raise
-        with spare.lock:
-            spare.size_bytes, spare.checksum, spare.era = size_bytes, checksum, self._era
-        flat = np.frombuffer(spare.mapped, dtype, math.prod(shape))  # the base of all its views
         with self._lock:
-            self._lent_bytes += len(spare.mapped)
-            self._open.add(spare)
-        self._lent[id(flat)] = spare
-        weakref.finalize(flat, self._come_back, id(flat))
-        return flat.reshape(shape)
+            self.written_bytes += offset
+        return written
 
-    def _come_back(self, array_id: int) -> None:
-        self._returned.append(self._lent.pop(array_id))
+    def buffer(self, size_bytes: int) -> Array:
+        """Whole pages to read into. They are in `buffer_bytes` until their last view has gone."""
+        pages = np.frombuffer(aligned(size_bytes, np.uint8, PAGE_BYTES).data, np.uint8)
+        weakref.finalize(pages, self._freed.append, size_bytes)
+        with self._lock:
+            self.read_bytes += size_bytes
+        self._count(size_bytes)
+        return pages
+
+    @property
+    def buffer_bytes(self) -> int:
+        """The memory of all that has been read and is still in use."""
+        return self._count(0)
+
+    def _count(self, size_bytes: int) -> int:
+        with self._lock:
+            self._buffer_bytes += size_bytes
+            while self._freed:
+                self._buffer_bytes -= self._freed.popleft()
+            return self._buffer_bytes
+
+    def note_dropped(self, array: DiskArray) -> None:
+        """Its file should close soon."""
+        self._dropped.add(array._place[0])
 
     def release(self) -> None:
         """Give back the space of all files whose arrays are no longer in use."""
-        self._take(2**63)
-        if self._lent_bytes:
+        if self._dropped:
             gc.collect()  # an interrupted task's arrays are in a cycle with its traceback
-            self._take(2**63)
+        self._close_unused()
 
-    def _take(self, size_bytes: int) -> _File | None:
-        """A spare file that fits. If none does, the oldest ones may make room for a new one."""
-        fitting, unwanted = self._choose(size_bytes)
-        for spare in [fitting] if fitting else unwanted:
-            self._check(spare, last=True)
-            with self._lock:
-                self._open.remove(spare)
-        for spare in unwanted:
-            spare.file.close()
-        return fitting
+    def _close_unused(self) -> None:
+        with suppress(IndexError):  # another thread has taken the last
+            while self.unused:
+                os.close(self.unused.popleft())
 
-    def _choose(self, size_bytes: int) -> tuple[_File | None, list[_File]]:
-        unwanted: list[_File] = []
-        with self._lock:
-            while self._returned:
-                self._spare.append(self._returned.popleft())
-                self._lent_bytes -= len(self._spare[-1].mapped)
-            for place in reversed(range(len(self._spare))):
-                if size_bytes <= len(self._spare[place].mapped) <= _MOST_WASTE * size_bytes:
-                    return self._spare.pop(place), []
-            excess = size_bytes + sum(len(spare.mapped) for spare in self._spare)
-            while self._spare and excess > self._lent_bytes:
-                unwanted.append(self._spare.pop(0))
-                excess -= len(unwanted[-1].mapped)
-        return None, unwanted
+
+def _write(file: _File, offset: int, array: Array, block_bytes: int) -> Array:
+    """Returns the checksums. The last page is filled with zeros."""
+    data = np.ascontiguousarray(array).reshape(-1).view(np.uint8)
+    room = aligned(min(_paged(len(data)), WHOLE_BLOCK_BYTES), np.uint8, PAGE_BYTES)
+    checksums = []
+    for done in range(0, len(data), len(room)):
+        part = data[done : done + len(room)]
+        pages = room[: _paged(len(part))]
+        pages[: len(part)], pages[len(part) :] = part, 0
+        checksums += _checksums(pages, block_bytes)
+        file.write(pages, offset + done)
+    return np.array(checksums, np.uint64)
+
+
+def _checksums(pages: Array, block_bytes: int) -> list[int]:
+    data, starts = pages.data, range(0, len(pages), block_bytes)
+    return [xxh3_64_intdigest(data[start : start + block_bytes]) for start in starts]
+
+
+def _paged(size_bytes: int) -> int:
+    return -(-size_bytes // PAGE_BYTES) * PAGE_BYTES

@@ -46,6 +46,7 @@ from farspan.node import warm
 from farspan.node.arithmetic import fingerprint
 from farspan.parameters import Parameters
 from farspan.runtime.memory import divide
+from farspan.runtime.spill import Damaged
 from farspan.sim.fitting import Fitted, Inputs, Show, about_row, show_loaded, show_progress
 from farspan.sim.inprocess import LocalSource
 from farspan.sim.local_rows import LocalRows
@@ -154,9 +155,11 @@ class _Worker:
         try:
             result = await site.run(program(site, run.jobs[name], source))
         except Refused as error:
-            await site.verify()  # damage may be the cause
             raise Refused(f"{error}{source.blamed}") from None
-        await site.verify()
+        except Damaged:  # the site's only copy of its rows, or of a message
+            raise Unavailable(
+                f"the disk of {run.folder} has damaged a scratch file; check it, and run again"
+            ) from None
         site.begin("")
         return result, source
 

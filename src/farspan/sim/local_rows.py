@@ -1,14 +1,16 @@
 """A site's rows for a job in this process, in the form that a node's storage gives them."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from concurrent.futures import Executor
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
 from farspan.algorithm.job import Shard
-from farspan.arrays import Array
+from farspan.arrays import Array, Sliceable
+from farspan.dataflow.site import Arrays, Stored
 from farspan.inputs.ids import distinct
 from farspan.inputs.staging import Staged
 from farspan.kernels.jit import frozen, kernel
@@ -19,20 +21,30 @@ from farspan.rows.texts import offsets_of
 _HIGH = np.uint64(32)
 
 
+class _Part(NamedTuple):
+    """A `Shard` whose entries may be on disk."""
+
+    key_hashes: Array
+    indptr: Array
+    indices: Sliceable
+    values: Sliceable
+
+
 class LocalRows:
     """Holds each batch in the order of key hashes. No row is in two batches.
 
-    `keep` stores a batch's arrays, perhaps on disk.
+    `keep` stores a batch's entries, perhaps on disk.
     """
 
     def __init__(
         self,
         staged: Staged,
         pool: Executor,
-        keep: Callable[[int, Sequence[Array]], Sequence[Array]],
+        keep: Callable[[int, Arrays], Stored],
     ) -> None:
-        def load(number: int) -> Shard:
-            return Shard(*keep(number, _tidy(staged.batch(number))))
+        def load(number: int) -> _Part:
+            rows = _tidy(staged.batch(number))
+            return _Part(rows.key_hashes, rows.indptr, *keep(number, rows[2:]))
 
         self._staged = staged
         self._parts = list(pool.map(load, range(len(staged))))
@@ -46,7 +58,9 @@ class LocalRows:
         for hashes, indptr, indices, values in self._parts:
             start = hashes.searchsorted(np.uint64(first))
             stop = hashes.searchsorted(np.uint64(last - 1), "right")
-            pieces.append(Shard(hashes[start:stop], indptr[start : stop + 1], indices, values))
+            own = slice(int(indptr[start]), int(indptr[stop]))
+            bounds = indptr[start : stop + 1] - own.start
+            pieces.append(Shard(hashes[start:stop], bounds, indices[own], values[own]))
         hashes, indptr, indices, values = _interleaved(pieces)
         if not len(values) or values.min() == values.max() == 1:
             values = np.broadcast_to(np.float32(1), len(indices))

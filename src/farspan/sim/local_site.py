@@ -4,24 +4,24 @@ import asyncio
 import socket
 import struct
 import time
-from collections.abc import Awaitable, Callable, Hashable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Hashable, Sequence
 from concurrent.futures import Executor
-from contextlib import AbstractContextManager, suppress
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
 import numpy as np
 from msgspec import msgpack
-from numpy.typing import DTypeLike
 
-from farspan.arrays import Array
+from farspan.arrays import Array, Sliceable
 from farspan.dataflow.local import LocalSite, Mail
 from farspan.dataflow.shared import Shared
-from farspan.dataflow.site import Address, Arrays
-from farspan.errors import Refused, Unavailable
+from farspan.dataflow.site import Address, Arrays, Stored, whole
+from farspan.errors import Refused
 from farspan.runtime.memory import Memory
-from farspan.runtime.scratch import Key, Scratch
+from farspan.runtime.scratch import Scratch
+from farspan.runtime.scratch_site import ScratchSite
 from farspan.specs import RoundTimes
 
 Args = TypeVarTuple("Args")
@@ -77,8 +77,11 @@ class Common:
         return result
 
 
-class PlainSite(LocalSite):
-    """What does not fit into `memory` goes to `folder`."""
+class PlainSite(ScratchSite, LocalSite):
+    """What does not fit into `memory` goes to `folder`.
+
+    Messages, and what is given to `hold`, cannot be made again. Reading them may raise `Damaged`.
+    """
 
     def __init__(
         self,
@@ -94,10 +97,9 @@ class PlainSite(LocalSite):
         self.timeline: list[RoundTimes] = []
         self.neighbours: dict[str, PlainSite] = {}  # in the same process, which need no socket
         self.common: Common | None = None  # with those
-        self._thread_count, self._kept_bytes = threads, memory.kept_bytes
-        self._scratch, self._traffic = Scratch(folder), traffic
-        self._folder = folder
-        self._payloads: dict[Address, Array] = {}
+        self._thread_count, self._memory = threads, memory
+        self._scratch, self._job, self._traffic = Scratch(folder), "", traffic
+        self._payloads: dict[Address, Sliceable] = {}
         self._writers: dict[str, asyncio.StreamWriter] = {}
         self._phase, self._began = RoundTimes(name="loading"), time.monotonic()
 
@@ -123,23 +125,25 @@ class PlainSite(LocalSite):
         )
         return asyncio.create_task(listen())
 
-    def send(self, peer: str, address: Address, payload: Array) -> None:
+    def send(self, peer: str, address: Address, payload: Sliceable) -> None:
         """Without counting it. Whoever listens to a peer finds out if that has gone."""
         if peer in self.neighbours:
             self.neighbours[peer].take(address, payload)
         elif not (writer := self._writers[peer]).is_closing():
             head = msgpack.encode(address)
-            writer.writelines([_SIZES.pack(len(head), len(payload)), head, payload.data])
+            writer.writelines([_SIZES.pack(len(head), len(payload)), head, payload[:].data])
 
-    def take(self, address: Address, payload: Array) -> None:
+    def take(self, address: Address, payload: Sliceable) -> None:
         """A message that this site, or a neighbour, has found room for."""
         self._payloads[address] = payload
         self._mail.delivered[address, self.name].set()
 
-    def hold(self, name: str, unit: int, arrays: Arrays) -> Arrays:
-        """`keep`, on any thread. It may block on the disk."""
-        held = self._scratch.hold(key := Key("", name, unit), arrays, self._kept_bytes)
-        return self._scratch.spill(key, arrays) if held is None else held
+    def hold(self, name: str, unit: int, arrays: Arrays) -> Stored:
+        """Keep a value for good, in memory or on disk. It may block, and works on any thread."""
+        scratch, key = self._scratch, self.key(name, unit)
+        if not scratch.hold(key, arrays, scratch.limit_bytes(self._memory)):
+            scratch.spill(key, arrays, bulk=True)
+        return scratch.peek(key) or arrays
 
     async def compute(self, fn: Callable[[*Args], T], *args: *Args) -> T:
         def timed() -> tuple[T, float]:
@@ -156,32 +160,9 @@ class PlainSite(LocalSite):
         result = await self.common.get(key, partial(self.compute, work))
         return lambda: result
 
-    def cached(self, name: str, unit: int) -> Arrays | None:
-        return self._scratch.peek(Key("", name, unit))
-
-    async def keep(self, name: str, unit: int, arrays: Arrays) -> Arrays:
-        held = self._scratch.hold(Key("", name, unit), arrays, self._kept_bytes)
-        return await self.compute(self.hold, name, unit, arrays) if held is None else held
-
-    def drop(self, name: str, units: Iterable[int]) -> None:
-        self._scratch.drop(*(Key("", name, unit) for unit in units))
-
-    async def allocate(self, shape: tuple[int, int], dtype: DTypeLike) -> Array:
-        return self._scratch.allocate(shape, np.dtype(dtype), self._kept_bytes)
-
-    def changing(self, arrays: Arrays) -> AbstractContextManager[None]:
-        return self._scratch.changing(arrays)
-
-    async def verify(self) -> None:
-        """Raise if a file has been damaged. Those hold the site's only copy of its messages."""
-        await self.each(self._scratch.checks(), self.compute)
-        if self._scratch.damaged:
-            raise Unavailable(
-                f"the disk of {self._folder} has damaged a scratch file; check it, and run again"
-            )
-
     async def store(self, address: Address, payload: bytes) -> None:
-        self.take(address, *await self.keep(str(address), 0, [np.frombuffer(payload, np.uint8)]))
+        kept = await self.keep(str(address), 0, [np.frombuffer(payload, np.uint8)])
+        self.take(address, *self.peek(str(address), 0) or kept)
 
     def offer(self, address: Address, to: Sequence[str]) -> None:
         payload = self._payloads[address]
@@ -193,4 +174,6 @@ class PlainSite(LocalSite):
 
     async def read(self, address: Address) -> Array:
         await self.arrival(address)
-        return self._payloads[address]
+        if isinstance(payload := self._payloads[address], np.ndarray):
+            return payload
+        return (await self._scratch.on_thread(whole, [payload]))[0]

@@ -182,9 +182,10 @@ def item_sums(
 
     def on_this_node(sign: int) -> Callable[[int], Awaitable[Arrays]]:
         async def of_band(band: int) -> Arrays:
-            parts = zip(tallies.units, await tallies.local(), strict=True)
-            own = {shard: part[4 * sign : 4 * sign + 4] for shard, part in parts}
-            return await site.compute(moments.band_part, own, band, layout.band(band))
+            span, signed = layout.band(band), slice(4 * sign, 4 * sign + 4)
+            parts = await tallies.local(lambda part: moments.band_of(band, span, part[signed]))
+            own = dict(zip(tallies.units, parts, strict=True))
+            return await site.compute(moments.band_part, own, span)
 
         return of_band
 
@@ -195,7 +196,7 @@ def item_sums(
     def scales(band: int) -> Array:
         return np.ones((layout.band(band).stop - layout.band(band).start, 1))
 
-    tallies = Parts(site, f"tallies for {name}", shards[0], of_shard, shards[1])
+    tallies = Parts(site, f"tallies for {name}", shards[0], of_shard, shards[1], bulk=True)
     by_node = [on_every_node(site, f"{name} {sign}", on_this_node(sign)) for sign in range(2)]
     return Sum(part, 2, scales, step, row_bound, value_bound)
 

@@ -1,0 +1,43 @@
+"""The part of a `Site` that keeps its cache in a `Scratch`."""
+
+from collections.abc import Awaitable, Iterable
+from typing import TypeVar
+
+from farspan.dataflow.site import Arrays, Site, Stored, Take, whole
+from farspan.runtime.memory import Memory
+from farspan.runtime.scratch import Key, Scratch
+
+T = TypeVar("T")
+
+
+class ScratchSite(Site):
+    """A subclass sets the three fields."""
+
+    _scratch: Scratch
+    _job: str
+    _memory: Memory
+
+    def key(self, name: str, unit: int) -> Key:
+        return Key(self._job, name, unit)
+
+    def peek(self, name: str, unit: int) -> Stored | None:
+        return self._scratch.peek(self.key(name, unit))
+
+    async def cached(self, name: str, unit: int, take: Take = whole) -> Arrays | None:
+        reading = self._scratch.fetch(self.key(name, unit), take)
+        return await (self._on_disk(reading) if self.disk_bytes(name, unit) else reading)
+
+    async def keep(self, name: str, unit: int, arrays: Arrays, bulk: bool = False) -> Arrays:
+        scratch = self._scratch
+        value = self.key(name, unit), arrays, scratch.limit_bytes(self._memory), bulk
+        if not scratch.hold(*value):
+            self.spills = True
+            await self._on_disk(scratch.on_thread(scratch.store, *value))
+        return arrays
+
+    def drop(self, name: str, units: Iterable[int]) -> None:
+        self._scratch.drop(*(self.key(name, unit) for unit in units))
+
+    async def _on_disk(self, work: Awaitable[T]) -> T:
+        """A subclass may time this wait."""
+        return await work
