@@ -12,6 +12,7 @@ LONGEST = """
     campaign/test_private_campaign campaign/test_campaign jobs/test_lifecycle jobs/test_faults
     scenarios/test_fortnight inputs/test_random_loaders privacy/test_ratings jobs/test_disputes
     engine/test_contract jobs/test_late_sites engine/test_replay test_fit jobs/test_losses
+    test_night_benchmark
     border/test_relay versions/test_faults rows/test_processes algorithm/test_pinned
     privacy/test_price jobs/test_calendar rows/test_faults scenarios/test_week engine/test_lasting
     scenarios/test_nights scenarios/test_readers leak/test_keys kernels/test_products
