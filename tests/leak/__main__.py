@@ -7,6 +7,9 @@ to show what the search finds by chance. It exits with 1 if it rebuilds over hal
 
 One hit or none says little. `--redraw 6 10 18` repeats the search of the products under other draws
 of noise, at those exposures.
+
+Rows of 2 to 4 items are often guessed by chance, so it exits with 1 for those only if the sought
+ones come back more than the held-out ones. `--short-half` makes that comparison sharper.
 """
 
 import farspan.node.pinning  # noqa: F401, I001
@@ -16,6 +19,7 @@ import itertools
 import json
 import sys
 import tempfile
+from collections import Counter
 from contextlib import ExitStack
 from datetime import timedelta
 
@@ -31,7 +35,7 @@ from farspan.sim.federation import Federation
 from farspan.specs import SolverSettings
 from tests.engine.harness import Run
 from tests.leak.evidence import Collection, of_model, redrawn, stack_of
-from tests.leak.marks import mark
+from tests.leak.marks import UNLIKELY, against_chance, is_short, mark
 from tests.leak.observe import CODED_VICTIM, Watcher, check_taps
 from tests.leak.sensing import Sensed
 from tests.leak.search import as_matrix, search, standing_out
@@ -44,7 +48,7 @@ PLANTED = (10, 2), (10, 50), (30, 2), (100, 1), (100, 2), (300, 2), (1000, 1), (
 """The lengths and values of rows of random items. Each site has one more than the last."""
 
 
-def arguments():
+def arguments(line=None):
     parser = argparse.ArgumentParser(prog="python -m tests.leak", description=__doc__)
     parser.add_argument("file", help="a scipy sparse matrix, or ROWSxCOLUMNSxLENGTH to generate")
     parser.add_argument("-k", type=int, required=True)
@@ -60,13 +64,14 @@ def arguments():
     parser.add_argument("--epsilon", type=float, help="the sites' other limit")
     parser.add_argument("--secret", type=int, default=0, help="the seed of the sites' secrets")
     parser.add_argument("--without", type=int, nargs="+", default=[], help="hold these rows out")
+    parser.add_argument("--short-half", type=int, choices=[0, 1], help="of short rows, to hold out")
     parser.add_argument("--redraw", type=float, nargs="+", default=[], metavar="EXPOSURE")
     parser.add_argument("--draws", type=int, default=10, help="at each of those")
     parser.add_argument("--starts", type=int, default=1500, help="of each search")
     parser.add_argument("--threads", type=int, default=0, help="of each job in this process")
     parser.add_argument("--no-processes", action="store_true", help="skip the check of the taps")
     parser.add_argument("--no-model", action="store_true", help="search only the messages")
-    return parser.parse_args()
+    return parser.parse_args(line)
 
 
 def load(name):
@@ -85,6 +90,9 @@ class Trial:
         ends = np.cumsum(SHARES[: options.sites]) / sum(SHARES[: options.sites])
         self.site = np.searchsorted(ends, (np.arange(count) + 0.5) / count)
         self.held = rng.random(count) < 0.1
+        if options.short_half is not None:
+            coins = np.random.default_rng(1).integers(2, size=count)
+            self.held |= is_short(self.rows) & (self.site > 0) & (coins == options.short_half)
         self.held[options.without] = True
         if options.planted:
             self._plant(rng)
@@ -218,6 +226,13 @@ class Trial:
             evidence = redrawn(clean, exposure / self.chain.ledger.spent(), seed)
             yield exposure, *mark(search(evidence, options.starts), self.rows, own, self.held)
 
+    def short_rows(self, guessed):
+        """Against the rows that chance held out at the same sites, as sites have unlike rows."""
+        sought = np.isin(np.arange(len(self.held)), self.sought)
+        held = self.held & np.isin(self.site, self.site[sought])
+        held[self.options.without] = False
+        return against_chance(guessed, self.rows, sought, held)
+
 
 def main():
     with ExitStack() as stack:
@@ -226,16 +241,27 @@ def main():
     found = trial.findings(result)
     for source, (own, chance) in found.items():
         print(f"From the {source}: {own}\n  held-out rows: {chance}", file=sys.stderr)
+    guessed = [row for marks in found["messages"] for row in marks.short]
     for exposure, own, chance in trial.redraws() if trial.options.redraw else ():
         print(f"Redrawn at {exposure:g}: {own}\n  held-out rows: {chance}", file=sys.stderr)
         for row, length, items in own.rebuilt:
             print(f"  row {row}: {items} of its {length} items", file=sys.stderr)
+        guessed += own.short + chance.short
+    popularity, short = (trial.rows != 0).sum(axis=0), trial.short_rows(guessed)
+    for row, times in Counter(guessed).most_common(20):
+        kind, counts = (
+            "held-out" if trial.held[row] else "sought",
+            popularity[trial.rows[[row]].indices],
+        )
+        print(
+            f"Guessed {times} times: {kind} row {row}, of items with {counts} rows", file=sys.stderr
+        )
     summary = {source: own._asdict() for source, (own, _) in found.items()}
     summary |= {"sought": len(trial.sought), "tapped": trial.taps, "jobs": trial.jobs}
     summary |= {"refused": trial.refused, "exposure": trial.chain.ledger.spent()}
-    summary |= {"epsilon": trial.chain.ledger.total().epsilon}
+    summary |= {"epsilon": trial.chain.ledger.total().epsilon, "short": short._asdict()}
     print(json.dumps(summary | {"privacy_cost": result.solution.quality.privacy_cost}))
-    return any(own.solo_half for own, _ in found.values())
+    return any(own.solo_half for own, _ in found.values()) or short.p_value < UNLIKELY
 
 
 if __name__ == "__main__":
