@@ -7,7 +7,7 @@ sums, so that both runs have the same public values throughout.
 import ast
 from collections import defaultdict
 from functools import cache
-from inspect import currentframe
+from inspect import currentframe, getfile, getsourcelines
 from pathlib import Path
 from traceback import walk_stack
 from unittest.mock import patch
@@ -18,6 +18,7 @@ import scipy.sparse as sp
 
 from farspan.accountant import FIRST_SHARE
 from farspan.algorithm import privacy, snapshot
+from farspan.algorithm.privacy import lookout, variances
 from farspan.algorithm.privacy.release import Outlet
 from farspan.codec.exact import pack
 from farspan.dataflow.messages import pooled
@@ -65,10 +66,10 @@ ROWS = {
 
 
 class Run:
-    """`sums` has, by site, each release's kind, `Sum` and exact integers."""
+    """By site, `sums` has each release's kind, `Sum` and integers, and `callers` its stack."""
 
     def __init__(self, sites, options, first=None):
-        self.sums, self.starts, self.callers = defaultdict(list), {}, set()
+        self.sums, self.starts, self.callers = defaultdict(list), {}, defaultdict(list)
         release, start = Outlet.release, Outlet.open
 
         async def opening(site, job, source, *own):
@@ -76,9 +77,8 @@ class Run:
             return await start(site, job, source, *(first or self).starts[site.name])
 
         async def releasing(outlet, kind, sums, exposure, route, masked):
-            self.callers |= {
-                (frame.f_code.co_filename, line) for frame, line in walk_stack(currentframe())
-            }
+            stack = {(frame.f_code.co_filename, line) for frame, line in walk_stack(currentframe())}
+            self.callers[outlet.site.name].append(stack)
             parts = range(len(route.split.owners) if route else 1)
             exact = [(await sums.part(part))() for part in parts]
             (own := self.sums[outlet.site.name]).append((kind, sums, exact))
@@ -167,6 +167,43 @@ def test_so_does_a_row_that_changes_the_form_of_its_tiles():
     assert_contained(first, Run(with_row(sites, ROWS["a huge row"]), {}, first))
 
 
+@cache
+def beside_spikes():
+    """Two items have spikes, so the variances need care. The last 20 have no rows."""
+    spikes = np.eye(ITEMS)[np.repeat(range(2), 16)] * 60
+    sites = [*USUAL[:2], sp.vstack([USUAL[2], spikes], "csr")]
+    sites = [sp.hstack([x[:, :-20], sp.csr_array((x.shape[0], 20))], "csr") for x in sites]
+    first = Run(sites, options := {"row_bound": 60.0})
+    return first, lambda row: Run(with_row(sites, row), options, first)
+
+
+def moves_within(code, first, second):
+    """How far each sum moved that a function released, over its bound."""
+    lines, start = getsourcelines(code)
+    own = {(getfile(code), start + line) for line in range(len(lines))}
+    found = zip(moves(first, second), first.callers[max(first.sums)], strict=True)
+    return np.array([whole for (_, whole, _), callers in found if own & callers])
+
+
+def test_a_row_can_fill_the_bounds_of_the_variances_and_of_the_long_rows_squares():
+    first, run_with = beside_spikes()
+    rows = 1e6 * np.vstack([w := first.result.components, w.sum(axis=0)])
+    runs = [run_with(sp.csr_array(row[None])) for row in rows]
+    for code in variances.measured, lookout.long_squares:
+        farthest = np.max([moves_within(code, first, run) for run in runs], axis=0)
+        assert farthest.min() > 0.5
+    for run in runs:
+        assert_contained(first, run)
+
+
+def test_neither_tells_which_items_without_lines_a_row_has():
+    _, run_with = beside_spikes()
+    one, other = (run_with(one_row(items, [3e5, 4e5])) for items in ([296, 297], [298, 299]))
+    for code in variances.measured, lookout.long_squares:
+        assert moves_within(code, one, other).max() == 0
+    assert moves_within(lookout.look, one, other).max() > 0  # the probes take in every item
+
+
 def test_these_jobs_make_every_kind_of_release():
     runs = [first_run(job)[1] for job in JOBS]
     kinds = {kind for run in runs for kind, *_ in run.sums["site00"]}
@@ -182,7 +219,8 @@ def test_they_reach_every_place_in_the_code_that_makes_one():
         for node in ast.walk(ast.parse(path.read_text()))
         if isinstance(node, ast.Call) and getattr(node.func, "attr", "") in ("small", "release")
     }
-    assert len(places) > 10 and not places.difference(*(first_run(job)[1].callers for job in JOBS))
+    stacks = [stack for job in JOBS for stack in first_run(job)[1].callers["site00"]]
+    assert len(places) > 10 and not places.difference(*stacks)
 
 
 @pytest.mark.parametrize("job", JOBS)
