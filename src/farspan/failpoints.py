@@ -84,7 +84,8 @@ def level(name: str) -> float:
     """A standing fault's size, or 0.
 
     ``clock.offset_s`` skews the wall clock, ``clock.passed_s`` moves the steady one on,
-    ``disk.full`` fails durable writes, and ``rpc.cut.<node>`` loses what is sent to that node.
+    ``disk.full`` fails durable writes, ``disk.free_bytes`` is the room that planning sees,
+    and ``rpc.cut.<node>`` loses what is sent to that node.
     """
     return _levels.get(name, 0.0)
 

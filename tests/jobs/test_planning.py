@@ -123,16 +123,12 @@ def test_the_textbook_method_goes_through_its_coordinator():
     assert [site for site, share in shares.items() if share] == [coordinator]
 
 
-def test_a_prediction_follows_the_links_and_spills_past_the_budget():
+def test_a_prediction_follows_the_links():
     request = JobRequest(model="m")
     usual = predict(request, 200, 10**6, federation(), 10**12)
     slow = predict(request, 200, 10**6, federation(lambda a, b: RATE / 10), 10**12)
     assert slow.link_seconds == pytest.approx(10 * usual.link_seconds, rel=0.25)
     assert slow.compute_seconds == usual.compute_seconds
-    large = predict(request, 200, 10**6, federation(entries=10**10), 10**12)
-    entries_bytes = 2.4 * 10**10 / 3  # packed in both orders, on three nodes
-    assert large.node_memory_bytes["a"] == 2**30
-    assert entries_bytes < 2**30 + large.node_spill_bytes["a"] < 1.2 * entries_bytes
 
 
 def compute_s(capacities, precedent=None):

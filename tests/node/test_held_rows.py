@@ -39,12 +39,12 @@ def test_an_erasure_is_confirmed_only_once_the_scratch_of_earlier_cuts_is_gone(
             order = SimpleNamespace(cut=await engine._rows.cut("d", None, "j"))
             assignment = SimpleNamespace(order=order)
             engine._sites["j"] = SimpleNamespace(assignment=assignment, close=lambda: None)
-            engine._scratch.spill(key := Key("j", "rows", 0), [np.ones(2**16)])
+            engine.scratch.spill(key := Key("j", "rows", 0), [np.ones(2**16)])
             await client.erase("d", ["ann"], 0)
             async with asyncio.timeout(60):
                 while not (await client.holdings("d")).erasures[0].done:
                     await asyncio.sleep(0.05)
-            assert engine._scratch.get(key) is None
+            assert engine.scratch.get(key) is None
 
     asyncio.run(main())
 

@@ -18,11 +18,11 @@ from farspan.cli.common import (
 )
 from farspan.cli.deploy import node_app, site_app
 from farspan.cli.progress import Steps
-from farspan.cli.units import describe_bytes
 from farspan.client.backups import BackupsClient, OnProgress
 from farspan.config import load_node
 from farspan.errors import BadInput
 from farspan.jobs.api import iso_time
+from farspan.units import describe_bytes
 
 app = Typer()
 

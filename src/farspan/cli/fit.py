@@ -25,7 +25,6 @@ from farspan.cli.options import (
 from farspan.cli.progress import Steps
 from farspan.cli.signals import ended_by_signals
 from farspan.cli.sim import ShapeOptions, running
-from farspan.cli.units import describe_bytes
 from farspan.config import MIN_NODES
 from farspan.disk import writing_to
 from farspan.errors import BadInput, Refused
@@ -34,6 +33,7 @@ from farspan.jobs.api import JobRequest
 from farspan.sim.processes import Nodes
 from farspan.sim.wan import SITE_NAMES
 from farspan.specs import MAX_COLUMNS, ModelSpec, Privacy
+from farspan.units import describe_bytes
 
 if TYPE_CHECKING:
     from farspan.sim.fitting import Fitted, Inputs

@@ -25,10 +25,20 @@ from farspan.cli.options import (
     grouped,
     parse_bytes,
 )
-from farspan.cli.units import describe_bytes, parse_seconds
 from farspan.client.jobs import JobsClient
 from farspan.errors import EXIT_HELD_BACK, BadInput, Refused
-from farspan.jobs.api import NOTICED_WAIT_S, JobRequest, JobStatus, Prediction, Why, iso_time
+from farspan.jobs.api import (
+    NOTICED_WAIT_S,
+    Footprint,
+    JobRequest,
+    JobStatus,
+    Prediction,
+    Why,
+    iso_time,
+)
+from farspan.units import describe_bytes, parse_seconds
+
+_NEEDS = "memory a node", "spilled to disk", "disk a node"
 
 app = typer.Typer()
 job_app = typer.Typer(help="Compute a model's next version, and watch it.", no_args_is_help=True)
@@ -157,7 +167,7 @@ def plan(
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Measure the links, and predict a job's time, bytes, memory and privacy cost."""
+    """Measure the links, and predict a job's time, bytes, memory, disk and privacy cost."""
     request = checked(
         JobRequest,
         model=model,
@@ -168,7 +178,12 @@ def plan(
     )
     client = _client(profile)
     prediction = client.plan(request)
-    if forecast and prediction.exposure and not prediction.forecast:
+    if (
+        forecast
+        and prediction.exposure
+        and not prediction.forecast
+        and prediction.fits is not False
+    ):
         note("forecasting privacy's cost; --no-forecast skips that, and spends nothing")
         try:
             found = client.forecast(request)
@@ -276,8 +291,7 @@ def _prediction(prediction: Prediction) -> str:
         [
             site + (" (coordinator)" if site == prediction.coordinator else ""),
             f"{share / total:.0%}",
-            describe_bytes(prediction.node_memory_bytes[site]),
-            describe_bytes(prediction.node_spill_bytes[site]),
+            *_needs(prediction.footprints.get(site)),
             prediction.exposure.get(site, "none: the policy is open"),
             prediction.exposure[site].total if site in prediction.exposure else "",
         ]
@@ -289,7 +303,24 @@ def _prediction(prediction: Prediction) -> str:
         f"{describe_bytes(prediction.wan_bytes)} between sites, "
         f"under a cap of {describe_bytes(prediction.cap_bytes)}\n"
         + (f"{prediction.forecast}\n\n" if prediction.forecast else "\n")
-        + table(
-            ["site", "share", "memory a node", "spilled to disk", "exposure budget", "so far"], rows
-        )
+        + table(["site", "share", *_NEEDS, "exposure budget", "so far"], rows)
+        + "".join(f"\n{line}" for line in _verdicts(prediction))
     )
+
+
+def _needs(need: Footprint | None) -> list[str]:
+    if need is None:
+        return ["unknown"] * len(_NEEDS)
+    sizes = need.memory_bytes, need.spill_bytes, need.disk_bytes, need.free_disk_bytes
+    memory, spill, disk, free = map(describe_bytes, sizes)
+    return [memory, spill, f"{disk} of {free}"]
+
+
+def _verdicts(prediction: Prediction) -> list[str]:
+    lines = []
+    for site, need in prediction.footprints.items():
+        if need.lack:
+            lines.append(f"It does not fit site {site}, and would be refused: {need.lack}.")
+        elif need.doubt:
+            lines.append(f"It barely fits site {site}: {need.doubt}.")
+    return lines or ["It fits every node's memory and disk."] * bool(prediction.fits)

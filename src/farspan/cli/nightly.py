@@ -24,12 +24,12 @@ from farspan.cli.ingest import (
 )
 from farspan.cli.jobs import Cap, check_not_held_back, headline, narrator
 from farspan.cli.options import ReadingOptions, SolverOptions, checked, grouped, parse_bytes
-from farspan.cli.units import parse_seconds
 from farspan.client.connection import Connection
 from farspan.client.jobs import JobsClient
 from farspan.errors import Forbidden, NotReady, Refused, Unavailable
 from farspan.inputs.options import UnknownItems
 from farspan.jobs.api import JobRequest, JobStatus
+from farspan.units import parse_seconds
 
 if TYPE_CHECKING:
     from farspan.client.history import History

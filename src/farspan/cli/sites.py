@@ -9,10 +9,10 @@ from typer import Option, Typer
 from farspan.cli.common import JsonOption, ProfileOption, connect, show, table
 from farspan.cli.deploy import site_app
 from farspan.cli.options import checked
-from farspan.cli.units import parse_seconds
 from farspan.client.operator import OperatorClient
 from farspan.errors import BadInput
 from farspan.jobs.api import Consent, Resume, SiteChange, Sites, iso_time
+from farspan.units import parse_seconds
 from farspan.versions.api import Loss, Settlement
 
 app = Typer()

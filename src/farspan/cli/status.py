@@ -6,10 +6,10 @@ import typer
 
 from farspan.cli.common import JsonOption, ProfileOption, connect, printable, show, table
 from farspan.cli.jobs import describe_state
-from farspan.cli.units import describe_bytes
 from farspan.client.connection import Connection, url
 from farspan.errors import EXIT_RETRY, Unavailable
 from farspan.node.status_api import SiteStatus
+from farspan.units import describe_bytes
 
 NODE_TIMEOUT_S = 8.0
 ENDED_JOBS_SHOWN = 5

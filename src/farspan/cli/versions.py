@@ -15,9 +15,9 @@ from farspan.cli.common import (
     show,
     table,
 )
-from farspan.cli.units import parse_seconds
 from farspan.client.versions import VersionsClient
 from farspan.disk import writing_to
+from farspan.units import parse_seconds
 
 if TYPE_CHECKING:
     from farspan.client.items import Item

@@ -142,7 +142,7 @@ class JobsClient:
         return self._connection.call("GET", url("jobs", job, "why"), Why)
 
     def plan(self, request: JobRequest) -> Prediction:
-        """A dry run: measure the links, and predict the job's time, bytes and memory."""
+        """A dry run: measure the links, and predict the job's time, bytes, memory and disk."""
         return self._connection.call("POST", url("plans"), Prediction, json=request)
 
     def forecast(self, request: JobRequest, timeout_s: float | None = None) -> Forecast:

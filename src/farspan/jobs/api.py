@@ -18,6 +18,7 @@ from farspan.specs import (
     SolverSettings,
     Spec,
 )
+from farspan.units import describe_bytes
 from farspan.versions.api import Loss
 
 DAY_S = 86_400.0
@@ -254,6 +255,53 @@ class Why(Struct, frozen=True, kw_only=True):
     deadline_in_s: float
 
 
+class Footprint(Struct, frozen=True, kw_only=True):
+    """What a job needs of the tightest node of a site, by a model, and what that node has.
+
+    The plain figures are those of a usual job. It is refused only if even the least do not fit.
+    """
+
+    memory_bytes: int
+    least_memory_bytes: int
+    budget_bytes: int  # the node's `memory_bytes`
+    machine_bytes: int  # its machine's memory, or its cgroup's limit
+    spill_bytes: int  # of scratch files
+    disk_bytes: int  # those, the job's messages and the version
+    least_disk_bytes: int
+    free_disk_bytes: int
+
+    @property
+    def fits(self) -> bool:
+        return self.lack is None
+
+    @property
+    def lack(self) -> str | None:
+        """Why the job cannot run, and what would help."""
+        needs, cures = [], []
+        if self.least_memory_bytes > self.machine_bytes:
+            needs.append(_shortage("memory", self.least_memory_bytes, self.machine_bytes))
+            cures.append("use machines with more memory")
+        if self.least_disk_bytes > self.free_disk_bytes:
+            needs.append(_shortage("free disk space", self.least_disk_bytes, self.free_disk_bytes))
+            more = describe_bytes(self.disk_bytes - self.free_disk_bytes)
+            cures.append(f"add nodes, or give each about {more} more disk space")
+        return f"{', and '.join(needs)}; {'; '.join(cures)}" if needs else None
+
+    @property
+    def doubt(self) -> str | None:
+        """What may go wrong, though the job is not refused."""
+        if self.disk_bytes > self.free_disk_bytes:
+            return "the job may fill a disk, and would then wait for room"
+        if self.least_memory_bytes > self.budget_bytes:
+            return f"a node will pass its `memory_bytes` of {describe_bytes(self.budget_bytes)}"
+        return None
+
+
+def _shortage(what: str, least_bytes: int, present_bytes: int) -> str:
+    least, present = describe_bytes(least_bytes), describe_bytes(present_bytes)
+    return f"a node needs at least {least} of {what} and has {present}"
+
+
 class Prediction(Struct, frozen=True, kw_only=True):
     """A dry run's answer. Times and memory come from a cost model, not from a run."""
 
@@ -269,5 +317,7 @@ class Prediction(Struct, frozen=True, kw_only=True):
     cap_bytes: int
     node_memory_bytes: dict[str, int]  # by site; beyond the budget a node spills to disk
     node_spill_bytes: dict[str, int]
+    fits: bool | None = None  # None: a site cannot read its rows, or has a release before 0.7.0
+    footprints: dict[str, Footprint] = {}  # by site
     exposure: dict[str, Standing] = {}  # by site, unless its policy is open
     forecast: Forecast | None = None  # of a private night, from the version that it starts from

@@ -13,12 +13,12 @@ import msgspec
 from msgspec.structs import replace
 
 from farspan.border.exchange import Exchange
-from farspan.concurrency import Backoff, race
+from farspan.concurrency import Backoff, both, race
 from farspan.errors import FarspanError, NotFound, NotReady, Refused, Unavailable
 from farspan.exposure.service import Offer
 from farspan.exposure.unfinished import Receipt
 from farspan.failpoints import failpoint
-from farspan.jobs import agreement, allowance, byte_cap, repair
+from farspan.jobs import agreement, allowance, byte_cap, repair, room
 from farspan.jobs.api import GOES_ON, Finding, Plan
 from farspan.jobs.commands import Follow, Promise, Withdraw
 from farspan.jobs.cutting import make_cut
@@ -309,7 +309,7 @@ class Participant:
         site = self._site
         cut = self._cut = await make_cut(site, self._job, self._note_step)
         if self._job.plan is None:
-            await self._measure_links()
+            await both(self._measure_links(), self._check_room(cut))
         if self._job.plan is None:
             asked = self._job.definition
             self._offer = allowance.offer(
@@ -335,6 +335,12 @@ class Participant:
 
     def _note_step(self, doing: str, obstacle: Finding | None) -> None:
         self.doing, self.obstacle = doing, obstacle
+
+    async def _check_room(self, cut: Cut) -> None:
+        site, asked = self._site, self._job.definition
+        warm = site.starts_from(asked.request, asked.parent)
+        job = room.demand_of(site, asked.model.spec, asked.request, warm, asked.estimate_bytes)
+        await room.admit(site, cut, job)
 
     async def _measure_links(self) -> None:
         site = self._site

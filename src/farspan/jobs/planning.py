@@ -25,9 +25,6 @@ SLOW_SITE_RISK = 0.1  # a slow site also answers late, which the model does not 
 COLUMNS_PER_GRAM_ROW = 192  # with fewer, sending those to all adds a tenth or more to the bytes
 COMMIT_TRIPS = 2  # that no site's timeline shows
 
-ENTRY_BYTES, CROWDED_ENTRY_BYTES = 10, 2.4  # of counts in thin rows, and binary from 0.2% fill
-ROW_BYTES, COLUMN_BYTES = 17, 5  # that a site keeps for each direction
-
 
 class Precedent(NamedTuple):
     """What the last job of the same kind took. It predicts the next better than any constant."""
@@ -127,13 +124,6 @@ def worth_measuring(estimate_bytes: int, sites: int) -> bool:
     return estimate_bytes > MEASURE_ABOVE_BYTES * (sites - 1)
 
 
-def _scratch_bytes(site: Capacity, columns: int, width: int) -> int:
-    """Of one node, which also holds a whole step."""
-    entry_bytes = CROWDED_ENTRY_BYTES if 500 * site.entries > site.rows * columns else ENTRY_BYTES
-    dense_bytes = width * (ROW_BYTES * site.rows + COLUMN_BYTES * columns)
-    return int(entry_bytes * site.entries + dense_bytes) // site.nodes + width * columns
-
-
 def predict(
     request: JobRequest,
     k: int,
@@ -151,7 +141,8 @@ def predict(
     if precedent:  # what the links do not explain, it spent working or waiting for a slower site
         whole_s = precedent.wall_s + COMMIT_TRIPS * model.network.longest_trip_s()
         compute_s = max(precedent.work_s, whole_s - waits_s)
-    needs = {site: _scratch_bytes(c, columns, model.width) for site, c in capacities.items()}
+    needs = {site: c.footprint for site, c in capacities.items() if c.footprint}
+    fits = all(need.fits for need in needs.values())
     return Prediction(
         based_on_version=precedent.version if precedent else None,
         coordinator=coordinator,
@@ -163,7 +154,9 @@ def predict(
         compute_seconds=compute_s,
         wan_bytes=model.estimate.bytes,
         cap_bytes=cap_bytes,
-        node_memory_bytes={s: min(n, capacities[s].memory_bytes) for s, n in needs.items()},
-        node_spill_bytes={s: max(0, n - capacities[s].memory_bytes) for s, n in needs.items()},
+        node_memory_bytes={site: need.memory_bytes for site, need in needs.items()},
+        node_spill_bytes={site: need.spill_bytes for site, need in needs.items()},
+        fits=None if fits and len(needs) < len(capacities) else fits,
+        footprints=needs,
         exposure={site: c.exposure for site, c in capacities.items() if c.exposure},
     )

@@ -12,10 +12,20 @@ from msgspec import Meta, Struct, field
 
 from farspan.exposure.api import Standing
 from farspan.exposure.unfinished import Receipt
-from farspan.jobs.api import Account, Ending, Finding, JobRequest, Model, Plan
+from farspan.jobs.api import Account, Ending, Finding, Footprint, JobRequest, Model, Plan
 from farspan.rows.api import Dataset, Meant
 from farspan.sitelog.api import Hardware
-from farspan.specs import Allowance, Cut, Forecast, Guarantee, Name
+from farspan.specs import (
+    MAX_COLUMNS,
+    MAX_COMPONENTS,
+    Allowance,
+    Cut,
+    Forecast,
+    Guarantee,
+    Name,
+    SolverSettings,
+    Weighting,
+)
 from farspan.steady import Instant
 from farspan.transport.api import Method
 from farspan.versions.api import Loss
@@ -118,6 +128,7 @@ class Capacity(Struct, frozen=True, kw_only=True):
     entries: Count
     links: dict[str, Link]
     exposure: Standing | None = None  # None: its policy is open
+    footprint: Footprint | None = None  # of the job that a `Survey` asked about
 
 
 class Stage(IntEnum):
@@ -166,10 +177,22 @@ class Submission(Struct, frozen=True):
     submitter: str
 
 
+class Demand(Struct, frozen=True, kw_only=True):
+    """What a job's footprint at a site depends on, beside that site's rows."""
+
+    columns: Annotated[int, Meta(ge=1, le=MAX_COLUMNS)]
+    k: Annotated[int, Meta(ge=1, le=MAX_COMPONENTS)]
+    weighting: Weighting
+    settings: SolverSettings
+    warm: bool
+    message_bytes: Count  # that the site stores
+
+
 class Survey(Struct, frozen=True):
     """Asks a site for its capacity, for a dry run on a dataset."""
 
     dataset: Name
+    job: Demand | None = None
 
 
 class VersionName(Struct, frozen=True, order=True, array_like=True):

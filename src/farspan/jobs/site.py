@@ -32,6 +32,8 @@ from farspan.versions.service import VersionService
 
 CALL_TIMEOUT_S = 5.0
 LEADER_TIMEOUT_S = 12.0
+FEWEST_SHOWN = 1024  # rows or entries, in a figure that other sites see
+COARSENESS = 2 ** (1 / 8)  # by which such a figure is too high, on average
 RETRY_S = 0.2
 LONGEST_PAUSE_S = 30.0  # between tries to get what this site lacks
 SETTLING_S = 5.0
@@ -301,8 +303,8 @@ class SiteServices:
             speed=statistics.fmean([n.speed for n in nodes], [n.threads for n in nodes]),
             hardware=_pooled([node.hardware for node in nodes if node.hardware]),
             memory_bytes=min(node.memory_bytes for node in nodes),
-            rows=_coarse(rows),
-            entries=_coarse(entries),
+            rows=coarse(rows),
+            entries=coarse(entries),
             links=self.links(),
             exposure=self.engine.budget.standing(cut if isinstance(cut, str) else cut.dataset),
         )
@@ -314,6 +316,6 @@ def _pooled(parts: list[Hardware]) -> Hardware | None:
     return Hardware(sum(powers) % 2**56, sum(powers.values())) if powers else None
 
 
-def _coarse(count: int) -> int:
+def coarse(count: int) -> int:
     """Up to the next quarter octave, and to at least 1024, so that it tells nothing of one row."""
-    return math.ceil(2 ** (math.ceil(4 * math.log2(max(count, 1024))) / 4))
+    return math.ceil(2 ** (math.ceil(4 * math.log2(max(count, FEWEST_SHOWN))) / 4))

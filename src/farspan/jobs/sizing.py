@@ -1,26 +1,27 @@
 """What a job is likely to take: from the last one like it, or else from a sample of the rows."""
 
 import asyncio
+from contextlib import suppress
 
 from msgspec.structs import replace
 
 from farspan.accountant import epsilon_of
-from farspan.concurrency import race
+from farspan.concurrency import both, race
 from farspan.errors import Unavailable
-from farspan.jobs import byte_cap
-from farspan.jobs.api import JobRequest, Prediction
+from farspan.jobs import byte_cap, room
+from farspan.jobs.api import Footprint, JobRequest, Prediction
 from farspan.jobs.commands import Measured
 from farspan.jobs.planning import Precedent, predict
 from farspan.jobs.protocol import SURVEY, Capacity, Survey
-from farspan.jobs.site import SiteServices
+from farspan.jobs.site import COARSENESS, SiteServices
 from farspan.runtime import popularity
 from farspan.runtime.estimate import Data, Estimate, estimate, most_masked_bytes
 from farspan.runtime.trace import REPLAY
 from farspan.specs import Forecast
 from farspan.versions.api import Manifest
 
-SURVEY_TIMEOUT_S = 8.0
-COARSENESS = 2 ** (1 / 8)  # by which a site's reported rows and entries are too high, on average
+SURVEY_TIMEOUT_S = 20.0  # a site reads a sample of its rows
+MEASURE_LINKS_S = 4.0
 
 
 class Sizing:
@@ -47,7 +48,9 @@ class Sizing:
         """Measure every link, and predict the job."""
         site = self._site
         spec, sites = site.state.model(request.model).spec, site.sites
-        found = await asyncio.gather(*(self._survey(each, Survey(spec.dataset)) for each in sites))
+        wan_bytes = (await self._expect(request, warm, None)).bytes
+        survey = Survey(spec.dataset, room.demand_of(site, spec, request, warm, wan_bytes))
+        found = await asyncio.gather(*(self._survey(each, survey) for each in sites))
         capacities = dict(zip(sites, found, strict=True))
         await site.propose(Measured(capacities))
         expected = await self._expect(request, warm, capacities)
@@ -143,5 +146,13 @@ class Sizing:
 
     async def _survey_for(self, _peer: str, survey: Survey) -> Capacity:
         site = self._site
-        await race(site.border.measure(None), asyncio.sleep(SURVEY_TIMEOUT_S / 2))
-        return site.capacity(survey.dataset)
+        links = race(site.border.measure(None), asyncio.sleep(MEASURE_LINKS_S))
+        _, footprint = await both(links, self._footprint(survey))
+        return replace(site.capacity(survey.dataset), footprint=footprint)
+
+    async def _footprint(self, survey: Survey) -> Footprint | None:
+        site = self._site
+        with suppress(Unavailable):  # the rest of the plan holds without its rows
+            if survey.job:
+                return await room.measure(site, site.rows.now(survey.dataset), survey.job)
+        return None

@@ -17,7 +17,6 @@ from farspan.node.api import Health
 from farspan.node.process import Process
 from farspan.node.status import Status
 from farspan.node.status_api import NodeState, SiteStatus
-from farspan.runtime.lasting import TileCache
 from farspan.runtime.service import Engine
 from farspan.sitelog.host import Host
 from farspan.transport.api import ANY_CLIENT
@@ -61,7 +60,7 @@ class Metrics:
         self._host = host
         self._process = process
         self._status = status
-        self._tiles = engine.tiles
+        self._engine = engine
         self._backups = backups.site.table
         self._registry = CollectorRegistry()
         ProcessCollector(registry=self._registry)
@@ -82,7 +81,7 @@ class Metrics:
         health, site = await asyncio.gather(
             self._process.health(), self._status.gather(LINKS_WITHIN_S, shared=True)
         )
-        reading = _Reading(self._host, health, site, self._tiles, self._backups.state.backed_up_us)
+        reading = _Reading(self._host, health, site, self._engine, self._backups.state.backed_up_us)
         body = generate_latest(self._registry) + generate_latest(reading)
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
 
@@ -100,7 +99,7 @@ class _Reading:
     host: Host
     health: Health
     site: SiteStatus
-    tiles: TileCache
+    engine: Engine
     backed_up_us: int  # 0 if the site has made no backup
 
     def collect(self) -> list[Metric]:
@@ -118,8 +117,13 @@ class _Reading:
             yield GaugeMetricFamily(f"farspan_{name}", meaning, float(value))
         yield _family("rpc_calls_total", "Served for the site's nodes", "method", rpc.calls)
         yield _family("rpc_sent_bytes_total", "Sent inside the site", "method", rpc.sent_bytes)
-        yield _family("tile_rows_total", "Of shards whose tiles last", "how", self.tiles.counts)
-        yield _family("tile_rows_kept", "For the next job", "order", self.tiles.kept_rows())
+        tiles, scratch = self.engine.tiles, self.engine.scratch
+        yield _family("tile_rows_total", "Of shards whose tiles last", "how", tiles.counts)
+        yield _family("tile_rows_kept", "For the next job", "order", tiles.kept_rows())
+        moved = {"read": scratch.files.read_bytes, "written": scratch.files.written_bytes}
+        yield _family("scratch_bytes_total", "Of jobs' files beyond the memory", "how", moved)
+        meaning = "Values that failed their checksum, and were made again"
+        yield CounterMetricFamily("farspan_scratch_damaged_total", meaning, scratch.damaged)
 
     def _of_site(self) -> Iterator[Metric]:
         site = self.site

@@ -305,15 +305,18 @@ class RowService:
     async def release(self, job: str) -> None:
         await self.store.table.propose(Release(job))
 
+    def now(self, dataset: str) -> Cut:
+        """A cut that follows the dataset as it changes, and so is for estimates only."""
+        first_day = self.store.state.ledger(dataset).first_day(day_of(self.host.clock.now_us()))
+        return Cut(dataset, 0, FOREVER_US, self.dataset(dataset).columns, first_day)
+
     def size_bound(self, cut: Cut | str) -> tuple[int, int]:
         """Upper bounds on the rows and entries of a cut, or of a dataset as it is now.
 
         They depend on batching and compaction, so a job's arithmetic must not.
         """
-        ledger = self.store.state.ledger(cut if isinstance(cut, str) else cut.dataset)
-        if isinstance(cut, str):
-            cut = Cut(cut, 0, FOREVER_US, 0, ledger.first_day(day_of(self.host.clock.now_us())))
-        parts = retention.segments_of(ledger, cut).values()
+        cut = self.now(cut) if isinstance(cut, str) else cut
+        parts = retention.segments_of(self.store.state.ledger(cut.dataset), cut).values()
         return sum(part.rows for part in parts), sum(part.entries for part in parts)
 
     async def shard(self, cut: Cut, index: int, count: int, only: Only | None = None) -> RowShard:

@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from farspan.algorithm.layout import Layout
+
 _LIBRARY_BYTES, _COLUMN_BYTES = 200 * 2**20, 32
 _STRIP_TASK_ARRAYS = 3  # strip-sized arrays that a task holds, on average
 _TASKS_PER_THREAD = 2  # since half of them wait for other nodes
@@ -23,6 +25,26 @@ class Shape(NamedTuple):
 
     columns: int
     strip_bytes: int  # of one strip of the components
+
+    @staticmethod
+    def of(layout: Layout) -> "Shape":
+        value_bytes = 8 if layout.textbook else 4
+        return Shape(layout.columns, layout.strip_width * layout.width * value_bytes)
+
+
+class Room(NamedTuple):
+    """What a node has for a job, once other jobs have ended."""
+
+    threads: int
+    budget_bytes: int  # of memory
+    machine_bytes: int  # the memory at which it would be killed
+    disk_bytes: int  # free, or taken by scratch files
+
+
+def least_bytes(job: Shape, shard_bytes: int) -> int:
+    """A node's memory with one task at a time and nothing cached, whatever its budget."""
+    task_bytes = max(_WORK_SHARES * _STRIP_TASK_ARRAYS * job.strip_bytes, shard_bytes)
+    return _LIBRARY_BYTES + _COLUMN_BYTES * job.columns + task_bytes
 
 
 def least_share(budget_bytes: int, job: Shape, shard_bytes: int) -> float:

@@ -191,6 +191,13 @@ class Scratch:
         item = self._items.get(key)
         return item.resident_bytes if item and item.written_s is None else 0
 
+    def disk_bytes(self) -> int:
+        """Of all values' files."""
+        with self._lock:
+            return (
+                sum(bytes_of(item.arrays) for item in self._items.values()) - self._resident_bytes
+            )
+
     def move(self, key: Key, new: Key) -> bool:
         """Give a value another key, if it is here."""
         with self._lock:

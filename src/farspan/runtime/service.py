@@ -23,6 +23,7 @@ from farspan.runtime.lasting import NO_JOB, JobTiles, TileCache
 from farspan.runtime.memory import Shape, divide, divide_among, least_share
 from farspan.runtime.order import Order, Progress
 from farspan.runtime.pace import PaceWatch
+from farspan.runtime.rooms import serve_room
 from farspan.runtime.scratch import Key, Scratch
 from farspan.runtime.secret import Secret
 from farspan.runtime.site import NodeSite
@@ -36,6 +37,7 @@ from farspan.specs import Solution
 from farspan.versions.service import VersionService
 
 _SETTLE_S = 5.0
+_ROOM_TIMEOUT_S = 2.0
 _TRIM_EVERY_S, _TRIM_SHARE = 0.2, 0.9  # of the memory budget
 _REPLAYED_PER_S = 5e7  # entries of the result, and of one node's rows
 
@@ -54,9 +56,9 @@ class Engine:
         self._device = device
         self._rows = rows
         self._versions = versions
-        self._scratch = Scratch(host.config.data_dir / "scratch")
+        self.scratch = Scratch(host.config.data_dir / "scratch")
         rows.store.caches.append(self._drop_erased)  # first, since it hands tiles to their cache
-        self.tiles = TileCache(host, rows, self._scratch)
+        self.tiles = TileCache(host, rows, self.scratch)
         host.log.table("scratch", _Retired, Any, _Retired(), lambda *_: None)
         self._secret = Secret(host)
         self._stragglers = Stragglers(host)
@@ -70,6 +72,7 @@ class Engine:
         self._working: dict[NodeSite, tuple[int, Shape]] = {}  # with the budget that each may use
         host.rpc.serve(OPEN, self._open)
         host.rpc.serve(CALL, self._serve)
+        serve_room(host, self.scratch)
 
     async def run(
         self, order: Order, exchange: Exchange, on_progress: Callable[[Progress], None]
@@ -130,8 +133,8 @@ class Engine:
 
     async def _clean_up(self) -> None:
         for _ in range(2):  # again, for what the jobs' last threads put there meanwhile
-            self._scratch.drop_where(self._is_left_over)
-            await self._host.io(self._scratch.release)
+            self.scratch.drop_where(self._is_left_over)
+            await self._host.io(self.scratch.release)
             await asyncio.sleep(_SETTLE_S)
         if not self._sites:
             await self._host.io(release_freed_memory)
@@ -168,7 +171,7 @@ class Engine:
         memory = divide(budget_bytes, config.threads, *shape)
         site = NodeSite(
             self._host,
-            self._scratch,
+            self.scratch,
             assignment,
             memory,
             exchange,
@@ -222,7 +225,7 @@ class Engine:
             await self._host.io(release_above, int(_TRIM_SHARE * self._host.config.memory_bytes))
 
     async def _open(self, assignment: Assignment) -> bool:
-        self._scratch.check()
+        self.scratch.check()
         log = self._host.log
         await log.until(lambda: log.caught_up and log.applied_index >= assignment.order.cut.index)
         await log.until(lambda: self._secret.known)
@@ -239,8 +242,9 @@ class Engine:
 
 
 def _shape(order: Order) -> Shape:
-    layout = Layout(order.columns, order.model.k, order.settings, order.model.k * order.warm)
-    return Shape(order.columns, layout.strip_width * layout.width * (8 if layout.textbook else 4))
+    return Shape.of(
+        Layout(order.columns, order.model.k, order.settings, order.model.k * order.warm)
+    )
 
 
 async def _follow(program: Coroutine[Any, Any, object]) -> None:

@@ -1,0 +1,50 @@
+# Whether a job fits
+
+## The problem
+
+A job that was too large for its disks filled them, waited, and tried again until its deadline. `job plan` gave the bytes that would spill, but knew no disk.
+It also took a site's size from the stored bound, which counts a user once for each day and batch. For a window of 90 days that can be 30 times the rows,
+so a refusal could not rest on it.
+
+## The size of the rows
+
+| option | why not |
+| --- | --- |
+| The stored bound. | Far too high for windows. It is free, though, so a job whose bound fits is admitted at once. |
+| The last job's size. | A first job has none, and that is the one most likely not to fit. |
+| Stop once the first shards show that the rest will not fit. | Exact, but a dry run cannot do it. |
+| **Fold a sample by key hash.** | Chosen. It reads pieces of 2M entries until it has 1,024 rows, and at most 64 pieces. |
+
+Other sites see the result, so the sample's counts are rounded to a quarter of an octave, like a `Capacity`. The type of the values is that of the median of at least 15 groups of entries.
+
+## What a job keeps
+
+These are the peaks of one site's cache, with three sites in one process and k = 32. Entries include both orders and the shards' tallies.
+The rest is in bytes for each of the job's directions, divided by the rows of the tall matrix and by the columns of the others.
+
+| one site's rows | bytes | open, cold | open, warm | private, cold | private, warm |
+| --- | --- | --- | --- | --- | --- |
+| tall: 164,000 x 3,000, 4.9M ones | an entry | 2.5 | 2.5 | 8.6 | 8.6 |
+| | a row and direction | 26 | 15 | 27 | 17 |
+| wide: 16,000 x 200,000, 1.4M counts | an entry | 10 | 10 | 28 | 22 |
+| | a column and direction | 15 | 15 | 19 | 7 |
+| crowded: 9,800 x 40,000, 6.9M ones | an entry | 2.3 | 2.3 | 7.8 | 7.8 |
+| | a column and direction | 26 | 17 | 55 | 24 |
+| the same shape, 4.8M counts under `log1p` | an entry | 12 | 12 | 14 | 14 |
+| | a column and direction | 24 | 17 | 52 | 24 |
+
+A private job's entries are larger, because one scaled row gives its whole shard 16-bit values, and because its tallies stay.
+
+The rounds decide much of the dense part, and nobody knows them beforehand. One figure would either refuse jobs that fit or mean nothing. So the model has two:
+a usual one, which the plan shows, and a least one, by which a job is refused. The least has 0.8 of the sampled entries, no tallies, no messages,
+and 8 bytes a row and 4 a column for each direction. `tests/jobs/test_footprint.py` checks on twelve other jobs that the least is below the true peak.
+
+## Memory
+
+`memory_bytes` has always been a budget that a node passes if one task needs more, and jobs with a budget of 1 MB run. Refusing those would gain nobody anything.
+So the plan only warns of that, and a job is refused where the node would be killed: at its machine's memory, or its cgroup's limit.
+
+## A full disk is not a job that cannot fit
+
+A job already leaves out a node whose disk fails. So it is refused only if no set of the roomiest nodes could hold it. A node that is down counts as the roomiest,
+since a fault may cost time, but should not cost the job. Other jobs' scratch files count as free, as they will go.

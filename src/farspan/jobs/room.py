@@ -1,0 +1,96 @@
+"""Whether a job fits this site, from its nodes' present room and a sample of its rows."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.arrays import Array
+from farspan.errors import BadInput, Refused
+from farspan.jobs.api import Footprint, JobRequest
+from farspan.jobs.footprint import Size, footprint
+from farspan.jobs.protocol import Demand
+from farspan.jobs.site import COARSENESS, FEWEST_SHOWN, SiteServices, coarse
+from farspan.kernels.values import shrink, size_bytes
+from farspan.rows.api import RowShard
+from farspan.runtime.memory import Room
+from farspan.runtime.rooms import rooms_of
+from farspan.specs import Cut, ModelSpec, Weighting
+from farspan.weighting import weigh
+
+_PIECE_ENTRIES = 2**21  # of a sample, in memory at a time
+_MOST_PIECES = 64
+_VALUE_GROUPS = 15  # of a piece. The median group counts, so that no single row does.
+_FLOAT_BYTES = 4
+
+
+class _Piece(NamedTuple):
+    rows: int
+    entries: int
+    value_bytes: list[int]  # of each group
+
+
+def demand_of(
+    site: SiteServices, model: ModelSpec, request: JobRequest, warm: bool, wan_bytes: int
+) -> Demand:
+    """A site stores the messages that it sends, and those that it gets."""
+    return Demand(
+        columns=max(1, site.rows.dataset(model.dataset).columns),
+        k=model.k,
+        weighting=model.weighting,
+        settings=request.settings,
+        warm=warm,
+        message_bytes=2 * wan_bytes // len(site.sites),
+    )
+
+
+async def measure(site: SiteServices, cut: Cut, job: Demand) -> Footprint | None:
+    """Of a job on that cut, if it started now. None if no node tells its room."""
+    if not (rooms := await rooms_of(site.host)):
+        return None
+    return _footprint(site, job, await _sampled_size(site, cut, job.weighting), rooms)
+
+
+async def admit(site: SiteServices, cut: Cut, job: Demand) -> None:
+    """Refuse a job that cannot fit. No rows are read if even the bound on their size fits."""
+    rooms, most = await rooms_of(site.host), Size(*site.rows.size_bound(cut), _FLOAT_BYTES)
+    if rooms and not _footprint(site, job, most, rooms).fits:
+        size = await _sampled_size(site, cut, job.weighting)
+        if lack := _footprint(site, job, size, rooms).lack:
+            raise Refused(f"the job does not fit site {site.name}: {lack}")
+
+
+def _footprint(site: SiteServices, job: Demand, size: Size, rooms: list[Room]) -> Footprint:
+    config = site.host.config
+    return footprint(job, size, rooms, config.policy != "open", config.copies)
+
+
+async def _sampled_size(site: SiteServices, cut: Cut, weighting: Weighting) -> Size:
+    """The stored bound counts a row once for each day and batch, so this folds some rows.
+
+    Other sites see what follows from it, so it is as coarse as a `Capacity`.
+    """
+    most_rows, most_entries = site.rows.size_bound(cut)
+    count = 2 ** math.ceil(math.log2(max(most_entries / _PIECE_ENTRIES, 1)))
+    pieces: list[_Piece] = []
+    for index in range(min(count, _MOST_PIECES)):
+        shard = await site.rows.shard(cut, index, count)
+        pieces.append(await site.host.compute(_measured, shard, weighting))
+        if sum(piece.rows for piece in pieces) >= FEWEST_SHOWN:
+            break
+    rows = min(most_rows, sum(piece.rows for piece in pieces) * count // len(pieces))
+    entries = min(most_entries, sum(piece.entries for piece in pieces) * count // len(pieces))
+    groups = sorted(size for piece in pieces for size in piece.value_bytes)
+    rows, entries = (round(coarse(number) / COARSENESS) for number in (rows, entries))
+    return Size(rows, entries, groups[len(groups) // 2])
+
+
+def _measured(shard: RowShard, weighting: Weighting) -> _Piece:
+    hashes, indptr, indices, raw = shard
+    try:
+        values: Array = weigh(indptr, indices, raw, weighting, None)
+    except BadInput:  # the job itself will name the row
+        values = raw
+    groups = np.array_split(values, _VALUE_GROUPS)
+    sizes = [min(size_bytes(shrink(group).multiples), _FLOAT_BYTES) for group in groups]
+    return _Piece(len(hashes), len(indices), [_FLOAT_BYTES] if weighting.idf else sizes)

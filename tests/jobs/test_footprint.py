@@ -1,0 +1,132 @@
+"""A plan says whether a job fits its nodes, and a job that cannot fit is refused at once."""
+
+import numpy as np
+import pytest
+
+from farspan.cli.jobs import _prediction
+from farspan.dataflow.local import LocalSite
+from farspan.dataflow.site import bytes_of
+from farspan.errors import Refused
+from farspan.inputs.generate import Recipe, matrix
+from farspan.jobs.api import JobRequest
+from farspan.jobs.footprint import Size, footprint
+from farspan.jobs.protocol import Demand
+from farspan.runtime.memory import Room
+from farspan.sim import inprocess
+from farspan.sim.federation import Federation
+from farspan.specs import SolverSettings, Weighting
+from tests.engine.harness import Run, split, tastes
+
+GIB, TB = 2**30, 10**12
+SHARE = Size(6_700_000, 536 * 10**9, value_bytes=0)  # one site's, of 40M x 8M at 1% fill
+
+
+def demand(columns, k, warm=False):
+    job = {"weighting": Weighting(), "settings": SolverSettings(), "message_bytes": 0}
+    return Demand(columns=columns, k=k, warm=warm, **job)
+
+
+def of_share(rooms, size=SHARE):
+    return footprint(demand(8_000_000, 200), size, rooms, private=False)
+
+
+def server(disk_bytes, memory_bytes=128 * GIB):
+    return Room(32, memory_bytes // 2, memory_bytes, disk_bytes)
+
+
+def test_entries_past_the_budget_go_to_disk_in_both_orders():
+    once, twice = (
+        of_share([server(4 * TB)] * 3, SHARE._replace(entries=times * SHARE.entries))
+        for times in (1, 2)
+    )
+    assert once.fits and not once.doubt and once.memory_bytes == 64 * GIB
+    assert 2.4 < (twice.spill_bytes - once.spill_bytes) / (SHARE.entries / 3) < 1.2 * 2.4
+
+
+def test_a_lack_is_named_and_its_cure_suffices():
+    short = of_share([server(TB // 4)] * 3)
+    assert "of free disk space and has 250.0 GB" in short.lack and "memory" not in short.lack
+    tight = of_share([server(short.least_disk_bytes)] * 3)
+    assert tight.fits and "may fill a disk" in tight.doubt
+    assert not of_share([server(short.disk_bytes)] * 3).doubt
+
+
+def test_memory_is_a_lack_only_beyond_the_machine_s():
+    counts = SHARE._replace(value_bytes=1)
+    assert "of memory and has 1.1 GB" in of_share([server(TB, GIB)] * 64, counts).lack
+    modest = of_share([server(TB)._replace(budget_bytes=GIB)] * 64, counts)
+    assert modest.fits and "memory_bytes" in modest.doubt
+
+
+def test_a_job_fits_if_it_does_without_the_fullest_node():
+    assert of_share([server(TB), server(0), server(TB)]).fits
+    assert of_share([server(4 * TB // 10)] * 3).fits
+    assert not of_share([server(4 * TB // 10), server(0), server(4 * TB // 10)]).fits
+    assert not of_share([server(9 * TB), server(0), server(0)]).fits, "a version has two copies"
+
+
+@pytest.mark.parametrize("policy", ["open", "private"])
+@pytest.mark.parametrize(
+    ("recipe", "values", "value_bytes"),
+    [
+        (Recipe(60_000, 2000, 30, sites=2, values="binary"), "raw", 0),
+        (Recipe(6000, 40_000, 50, sites=2), "raw", 1),
+        (Recipe(4000, 6000, 600, sites=2), "log1p", 4),
+    ],
+    ids=["tall", "wide", "crowded"],
+)
+def test_the_model_brackets_what_jobs_cache(monkeypatch, recipe, values, value_bytes, policy):
+    peak_bytes = 0
+
+    class Measured(LocalSite):
+        async def keep(self, *args, **options):
+            nonlocal peak_bytes
+            kept = await super().keep(*args, **options)
+            if self.name == self.sites[0]:
+                peak_bytes = max(peak_bytes, sum(map(bytes_of, self._cache.values())))
+            return kept
+
+    monkeypatch.setattr(inprocess, "LocalSite", Measured)
+    matrices, parent = [matrix(recipe, site) for site in range(2)], None
+    size = Size(matrices[0].shape[0], matrices[0].nnz, value_bytes)
+    options = {"policy": policy, "weighting": Weighting(values=values)}
+    for warm in False, True:
+        peak_bytes, settings = 0, SolverSettings(max_privacy_cost=1)
+        parent = inprocess.fit(matrices, 16, settings, parent=parent, warm=warm, **options)
+        job, no_memory = demand(recipe.columns, 16, warm), [Room(1, 1, TB, TB)]
+        need = footprint(job, size, no_memory, policy != "open", copies=1)
+        assert need.least_disk_bytes < peak_bytes
+        assert 0.5 < need.spill_bytes / peak_bytes < 3
+
+
+def test_a_job_that_cannot_fit_is_refused_before_it_starts(tmp_path):
+    with Federation(tmp_path, 2, wan=None, threads=1, memory_bytes=2**20) as federation:
+        run, (home, far) = (
+            Run(federation, split(tastes(40_000, 2000), [0.5] * 2), 4),
+            federation.sites,
+        )
+
+        def plan(free_bytes):
+            federation._set_levels(far, None, {"disk.free_bytes": free_bytes})
+            return run.clients[0].jobs.plan(JobRequest(model=run.name))
+
+        ample = plan(TB)
+        assert ample.fits and "a node will pass its `memory_bytes`" in _prediction(ample)
+        need = ample.footprints[far]
+        short = plan(need.least_disk_bytes // 2)
+        assert short.fits is False and short.footprints[home].fits
+        assert f"It does not fit site {far}, and would be refused" in _prediction(short)
+
+        nodes = [(site, node) for site in federation.sites for node in federation.nodes(site)]
+        for node in nodes:
+            federation.arm(*node)  # so that it counts
+        with pytest.raises(Refused) as refusal:
+            run.fit()
+        assert f"does not fit site {far}: a node needs at least" in str(refusal.value)
+        assert not any(federation.arm(*node).hits.get("jobs.before_run") for node in nodes)
+
+        # Rows that were replaced still count in the stored bound, which alone would refuse it.
+        for _ in range(4):
+            run.put(1, np.arange(20_000), run.matrices[1])
+        assert plan(need.disk_bytes).footprints[far].disk_bytes < 1.25 * need.disk_bytes
+        assert run.fit(SolverSettings(rounds=1)).components_.any()
