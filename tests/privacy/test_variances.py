@@ -5,11 +5,13 @@ import pytest
 import scipy.sparse as sp
 
 from farspan.report.exact import bounded
+from farspan.sim.chain import Chain
 from farspan.specs import Allowance
 from tests.algorithm import sweep, tables
 from tests.campaign.data import draw
 from tests.privacy.test_figures import private, thirds
-from tests.privacy.test_price import generated, with_bots
+from tests.privacy.test_fresh_jobs import run  # noqa: F401
+from tests.privacy.test_price import ANY_COST, generated, with_bots
 
 
 def errors(sites, result):
@@ -19,7 +21,9 @@ def errors(sites, result):
     stated = np.array(solution.explained_variance)
     true = (rows @ result.components.T).var(axis=0, ddof=1)
     total = sweep.spread([rows], rows.mean(axis=0)) / (rows.shape[0] - 1)
-    worst, of_total = abs(stated / true - 1).max(), abs(solution.total_variance / total - 1)
+    assert not stated[true == 0].any()
+    worst = abs(stated[true > 0] / true[true > 0] - 1).max()
+    of_total = abs(solution.total_variance / total - 1)
     assert (np.diff(stated) <= 0).all() and stated.sum() <= solution.total_variance * (1 + 1e-9)
     assert worst <= (quality.variance_error or np.inf)
     assert of_total <= (quality.total_variance_error or np.inf)
@@ -32,11 +36,40 @@ def tastes(seed):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_the_stated_errors_are_close(seed):
+    """No release shows one row at the bound, so no true error is much less than its share."""
     result = private(sites := tastes(seed), 16)
     worst, _, of_total = errors(sites, result)
-    quality = result.solution.quality
-    assert worst < 0.01 and quality.variance_error < 0.02
+    solution, quality = result.solution, result.solution.quality
+    farthest = solution.row_bound + np.linalg.norm(result.mean)
+    one_row = farthest**2 / (9000 * solution.explained_variance[-1])
+    deviation = 0.88 * one_row  # of the uncapped try, if the job has no exposure to spare
+    assert worst < 0.01 and quality.variance_error < 7 * deviation
     assert of_total < 0.002 and quality.total_variance_error < 0.003
+
+
+@pytest.mark.parametrize("rows", [1, 3, 6])
+@pytest.mark.parametrize("warm", [False, True], ids=["first job", "night"])
+def test_the_stated_errors_cover_a_few_rows_at_the_bound_along_a_weak_component(rows, warm):
+    sites = generated(40_000, 100, 10, "zipf", sites=3, values="binary")
+    parent = private(sites, 4, row_bound=12.0)
+    planted = sp.csr_array(np.tile(12 * parent.components[-1], (rows, 1)))
+    sites[0] = sp.vstack([sites[0], planted], "csr")
+    errors(sites, result := private(sites, 4, parent if warm else None, row_bound=12.0))
+    assert result.solution.quality.variance_error is not None
+
+
+@pytest.mark.parametrize("seed", [2324, 2470], ids=["three repeaters", "a thin tail"])
+def test_the_stated_error_covers_rows_that_no_histogram_shows(run, seed):  # noqa: F811
+    assert not {"error", "variance_error"} & set(run(seed).faults)
+
+
+def test_the_stated_errors_hold_under_a_limit_on_epsilon():
+    """Histograms then hide hundreds of rows, and the number of rows has noise too."""
+    sites, chain = generated(200_000, 100, 10, "zipf", sites=3), Chain(30, epsilon=13)
+    for _ in range(4):
+        result = chain.night(sites, 4, ANY_COST)
+        assert errors(sites, result)[0] < 0.1
+        assert result.solution.quality.total_variance_error is not None
 
 
 def test_the_variances_of_a_job_with_little_exposure_add_up():
@@ -117,3 +150,14 @@ def test_spikes_in_some_components_leave_the_other_variances_exact():
 def test_a_cap_that_is_raised_for_spikes_does_not_drown_them():
     _, spiky = of_first_jobs(10)
     assert len(spiky) >= 4 and np.median(spiky) < 0.1
+
+
+def test_a_night_keeps_the_variances_that_lie_in_ten_rows():
+    for seed in range(10, 18):
+        parent = private(sites := with_spikes(seed), 12, row_bound=100.0)
+        night = private(sites, 12, parent, row_bound=100.0)
+        assert smooth_and_spiky(sites, night)[1].max(initial=0) < 0.3
+
+
+def test_a_first_job_measures_every_smooth_variance_beside_spikes_in_ten_rows():
+    assert of_first_jobs(10, range(10, 18))[0].max() < 0.1

@@ -1,9 +1,10 @@
 """The variances of a result's directions, and the total variance of the bounded rows.
 
-One release has the rows' squared scores on each direction, and their squared distances from the
-mean. Its caps lie beyond all rows that a histogram shows, so the sums need no correction.
-If a few rows' spikes in some directions have raised the cap of all, the others are measured again.
-journal/private-variances.md has the other ways that were tried.
+A *try* releases the rows' squared scores on each direction, and their squared distances from the
+mean, under some caps. Low caps need little noise, but may cut rows that no histogram shows. As a
+cap only takes away, every try gives a lower bound. The first try has no cap but the row bound, so
+it also gives an upper one. The stated errors are the distances to those bounds, and each value is
+a weighted mean of the tries that keep them. journal/private-variances.md has the other ways.
 """
 
 import math
@@ -13,37 +14,41 @@ import numpy as np
 
 from farspan.algorithm.privacy import bounded
 from farspan.algorithm.privacy.gram import Ritz
-from farspan.algorithm.privacy.histograms import Histogram, histograms
+from farspan.algorithm.privacy.histograms import histograms
 from farspan.algorithm.privacy.passes import Frame
 from farspan.algorithm.privacy.strips import Strips
 from farspan.arrays import Array
 from farspan.dataflow.blocks import Block, mapped
 
-_CAPS = 0.15  # of the usual exposure, for the histograms
-_MOST_MU_SQUARED = 20  # of the release
+_UNCAPPED = 0.25  # of the exposure, for the first try
+_RAISED = 0.5  # the same, for each try with raised caps
+_CAPS = 0.15  # of a try's exposure, for the histograms
+_MOST_MU_SQUARED = 20  # of a try
 _MOST_FOR_TRACE = 2  # the same, of the part that shows a row's length
-# Shares of the release. The squared scores have the rest.
+# Shares of a try. The squared scores have the rest.
 _TRACE = 0.25
 _SCORES = 0.02
 _CAPPED = 0.05
 _PRECISION = 1e-3  # a variance's relative deviation, below which no spare exposure is spent
 _HEADROOM = 1.15  # a cap, over the largest size that shows
-_OWN_HEADROOM = 4  # the same for one component, whose histogram shows less of the tail
 _TAIL = 2  # rows' worth, which such a cap takes from a usual tail
-_RAISE = 256  # a factor on the caps, if a crowd lies beyond them
+_RAISE = 256  # the largest factor on caps that have cut a crowd
+_SMALLEST_CROWD = 6  # rows, that raised caps have room for
+_FILLED = 3  # caps: a gain from which a crowd that spreads over several directions may be cut
+_REFILLED = 2.5  # caps: the same gain, after the cap has been raised for it
 _UNEVEN = 8  # the range of the white scores' variances, from which they are scaled anew
 _SPIKY = 64  # a cap over a usual row's size, from which some direction has spikes
-_COARSE = 0.04  # a cap's share of every variance, from which such spikes drown the others
-_MOST_TRIES = 5
+_COARSE = 0.04  # a cap's share of a variance, from which a lower cap is worth another try
+_MOST_TRIES = 5  # of each kind
 _ONE_TRY = 0.8  # the most that a try takes of the exposure that is left
-_KEPT = 0.8  # of a parent's variance: the least that a component's own cap must keep
-_SURE = 3  # deviations, from which a difference is acted on
+_LIKELY = 2  # deviations, from which an expected difference is acted on
+_SURE = 3  # the same, for any other
 _COVERED = 4.5  # deviations, which a stated error covers
 _LEAST_GAIN = 1 / 8  # of a night's difference from its parent, if noise may be all of that
 
 
 class Budget(NamedTuple):
-    """Exposures."""
+    """Exposures. The first two tries share the `usual` or the `noisy` one."""
 
     usual: float
     noisy: float  # if the usual one leaves much noise
@@ -61,214 +66,270 @@ class Variances(NamedTuple):
     trace_error: float | None  # the same
 
 
-class _Sums(NamedTuple):
-    """The first three have a number for each direction, and then one for the trace."""
+class _Try(NamedTuple):
+    """All but the last have a number for each direction, and then one for the trace."""
 
     values: Array
     deviations: Array
+    low: Array  # the least that the true value may be
+    high: Array  # the most, if the caps have cut nothing
     caps: Array  # the most that one row has added
+    is_cut: Array  # whether the caps may have taken much from a crowd
     shift: Array  # the rows' mean scores
-    is_cut: bool  # whether the caps have surely taken much from some rows
 
 
 async def measured(
     strips: Strips, frame: Frame, found: Ritz, budget: Budget
 ) -> tuple[Ritz, Variances]:
     """The directions that were `found` in the frame, in their new order, and their variances."""
+
+    def of_mean(strip: int, w: Array) -> Array:
+        return np.asarray(strips.rows.columns.centre(strip)[strips.places(strip)] @ w, np.float64)
+
     n, k, expected = strips.n, strips.k, frame.values @ np.square(found.mix)
     frame = frame._replace(mix=frame.mix @ found.mix, values=np.maximum(expected, found.values))
-    centre, peaks = await _loadings(strips, frame)
-    end = strips.outlet.planned + budget.most
-    *_, last = tries = await _tries(strips, frame, centre, budget)
+    centre = await strips.sum(of_mean, frame.w)
+    tries = await _Tries(strips, frame, centre, budget).run()
+    outside, doubt = _outside(strips, centre)
     values, deviations = _best(tries)
-    left = end - strips.outlet.planned
-    chosen = _order(values[:-1], deviations[:-1], frame.values, k)[:k]
-    if _has_spikes(tries, values, chosen, n) and left > budget.usual / 8:
-        shift = min(tries, key=lambda each: each.deviations[chosen[-1]]).shift
-        exposure = min(budget.noisy, _ONE_TRY * left)
-        own, noise = await _capped_singly(strips, frame, chosen, shift, exposure)
-        # Where a component's own cap has taken much, the spikes are part of its variance.
-        margins = _SURE * deviations[chosen]
-        least = _KEPT * expected[chosen] if strips.job.layout.inherited else margins
-        least = np.maximum(least, values[chosen] - margins)
-        better = (2 * noise < deviations[chosen]) & (own > least)
-        values[chosen[better]], deviations[chosen[better]] = own[better], noise[better]
-    mean = _length(np.delete(strips.items.mean, strips.items.full)) * strips.scale
-    outside = math.sqrt(max(mean * mean - centre @ centre, 0))
-    values, seen = (np.r_[a[:-1], a[-1] - n * outside * outside] for a in (values, last.values))
     if strips.job.layout.inherited:
         parent = await strips.source.parent_solution()
-        trace = np.array([parent.total_variance * strips.scale * strips.scale * (n - 1)])
+        trace = parent.total_variance * strips.scale * strips.scale * (n - 1)
         values[:-1] = _blended(values[:-1], expected, deviations[:-1])
-        values[-1:] = _blended(values[-1:], trace, deviations[-1:])
+        values[-1:] = _blended(values[-1:], trace + outside[-1:], deviations[-1:])
+    low = tries.low.max(axis=0) - outside - doubt
+    high = tries.high[0] - outside + doubt
     live = np.r_[frame.mix.any(axis=0), True]
-    values = np.maximum(values, deviations / 2) * live
+    values = np.maximum((values - outside).clip(low, high), deviations / 2) * live
     order = np.r_[_order(values[:-1], deviations[:-1], frame.values, k), -1]
-    # No release shows one row, so the errors allow for a cell that is as large as the row bound.
-    unseen = np.r_[peaks, 1] * np.square(strips.survey.row_bound * strips.scale)
-    margins = _COVERED * last.deviations + np.maximum(unseen, last.caps)
-    margins[-1] += 2 * _COVERED * strips.items.noise * strips.scale * outside
-    margins[-1] += np.square(_length(strips.items.doubts) * strips.scale) / n  # the mean's error
-    values, deviations, seen, margins = (
-        (a * live)[order] for a in (values, deviations, seen, margins)
-    )
+    values, deviations, low, high = ((a * live)[order] for a in (values, deviations, low, high))
     values = _consistent(values, deviations, k)
-    errors = abs(values - seen) + (np.inf if last.is_cut else margins)
-    stated = _relative(errors[:k], values[:k]), _relative(errors[-1:], values[-1:])
-    result = Variances(values[:-1], deviations[:-1], float(values[-1]), *stated)
+    miscount = 1 + _COVERED * strips.outlet.rows_deviation / (n - 1) * np.array([1, -1])
+    error, trace_error = (
+        _relative(values[part], low[part], high[part], miscount) for part in (slice(k), [-1])
+    )
+    result = Variances(values[:-1], deviations[:-1], float(values[-1]), error, trace_error)
     return found.in_order(order[:-1]), result
 
 
-async def _loadings(strips: Strips, frame: Frame) -> tuple[Array, Array]:
-    """The mean's scores, and a little over each direction's largest squared loading."""
+class _Tries:
+    """Makes the tries of one frame. The `centre` is the scores of the released mean."""
 
-    def sums(strip: int, w: Array) -> Array:
-        mean, powers = strips.rows.columns.centre(strip)[strips.places(strip)], w.astype(np.float64)
-        for _ in range(4):
-            powers = np.square(powers)
-        return np.array([mean @ w, powers.sum(axis=0)])
+    def __init__(self, strips: Strips, frame: Frame, centre: Array, budget: Budget) -> None:
+        self._strips, self._outlet, self._frame = strips, strips.outlet, frame
+        self._centre, self._budget = centre, budget
+        self._end = self._outlet.planned + budget.most
+        self._components = np.flatnonzero(frame.mix[:, : strips.k].any(axis=0))
+        self._shift = np.zeros(len(centre))  # about the rows' mean scores
+        self._made: list[_Try] = []
 
-    centre, powers = await strips.sum(sums, frame.w)
-    return centre, np.sqrt(np.sqrt(np.sqrt(powers)))
+    async def run(self) -> _Try:
+        """All that are needed and affordable. The first has cut no row."""
+        has_crowd, scales, own = self._budget.has_crowd, self._frame.values, self._components
+        share = 1 - _UNCAPPED - _RAISED * has_crowd
+        caps = np.full(len(scales) + 1, self._farthest)
+        uncapped = await self._try(caps, scales, *self._exposures(_UNCAPPED))
+        self._made[0] = uncapped._replace(is_cut=np.zeros_like(uncapped.is_cut))
+        whole = (uncapped.values - _SURE * uncapped.deviations)[:-1]
+        for _ in range(_MOST_TRIES):  # until no direction's units drown another
+            last, bulk = await self._by_histograms(scales, *self._exposures(share))
+            self._shift = last.shift
+            values, deviations = (a[:-1].clip(0) for a in _best(_stacked(self._made)))
+            low, high = values - _SURE * deviations, values + _SURE * deviations
+            high = np.maximum(high, np.minimum(whole, scales))  # a cut value is no small one
+            is_uneven = ((low / scales).max() > _UNEVEN * (high / scales)[own]).any()
+            if not (is_uneven and self._can_go_on):
+                break
+            scales = high.clip(self._strips.least_value)
+        coarse = max(_COARSE, _SPIKY * math.sqrt(len(scales)) / self._strips.n)
+        has_spikes = (last.caps[own] > coarse * values[own]).any() and 2 * bulk[0] < last.caps[0]
+        if has_spikes and self._can_go_on:
+            last = await self._try(bulk, scales, *self._exposures(share))
+        has_crowd |= any(each.is_cut.any() for each in self._made)
+        if has_crowd or has_spikes or (last.high < uncapped.low).any():
+            everywhere = np.ones_like(last.is_cut)
+            self._made[1:] = [each._replace(is_cut=everywhere) for each in self._made[1:]]
+            await self._raise_caps(last)
+        return _stacked(self._made)
+
+    async def _raise_caps(self, base: _Try) -> None:
+        """Closes in on caps that just hold the crowd which the `base` has cut.
+
+        The uncut tries show how much a direction may lack, and so which cap is enough. Where they
+        are too noisy to show any lack, a guess comes first, and rises for as long as it is filled.
+        """
+        expected, k = _with_sum(self._frame.values), self._strips.k
+        guess = np.minimum(expected / _SMALLEST_CROWD, _RAISE * base.caps)
+        lowest = np.maximum(base.caps, _COARSE * base.values)
+        for _ in range(_MOST_TRIES):
+            tries = _stacked(self._made)
+            best, noise = _best(tries)
+            guess = np.maximum(guess, (best - base.values) / _REFILLED)
+            own = _order(best[:-1], noise[:-1], expected[:-1], k)[:k]
+            values, deviations = _pooled(tries, ~tries.is_cut)
+            lacking, margins = (values - base.values).clip(0), _SURE * deviations
+            enough = base.caps + (lacking + margins) / _SMALLEST_CROWD
+            wanted = np.where(lacking > margins, enough, np.minimum(guess, enough)).clip(lowest)
+            # A row's parts share one bound, so low caps on the spares would crowd out the others.
+            caps, (least, most) = np.full(len(wanted), self._farthest), self._exposures(_RAISED)
+            caps[own] = wanted[own].clip(0, self._farthest)
+            is_sharper = self._exposure_for(caps, deviations) < min(most, self._dearest)
+            if not (self._can_go_on and (is_sharper & (margins > _COARSE * values))[own].any()):
+                break
+            last = await self._try(caps, self._frame.values, least, most)
+            gained = last.values - base.values
+            is_filled = (gained > _FILLED * caps) & (caps < self._farthest)
+            self._made[-1] = last._replace(is_cut=is_filled & (last.is_cut | (caps < enough)))
+
+    async def _by_histograms(self, scales: Array, least: float, most: float) -> tuple[_Try, Array]:
+        """A try with caps beyond all rows that show. Also caps without those beyond a gap."""
+        strips, farthest, units = self._strips, self._farthest, scales / self._strips.n
+        end, name = self._outlet.planned + most, strips.name("variances")
+        sizes = self._sizes(units)
+        both = await histograms(self._outlet, name, strips.shards, sizes, _CAPS * most, 48)
+        ends = [
+            (each.tail_end(0, largest), each.highest(largest))
+            for each, largest in zip(both, (farthest / units.min(), farthest), strict=True)
+        ]
+        caps = (_HEADROOM * np.vstack([np.outer(units, ends[0]), ends[1]])).clip(0, farthest)
+        seen = await self._try(caps.max(axis=1), scales, least, end - self._outlet.planned)
+        return seen, caps[:, 0]
+
+    async def _try(self, caps: Array, scales: Array, least: float, most: float) -> _Try:
+        """For an exposure between those two. The `scales` are about the directions' values."""
+        strips, outlet, n, width = self._strips, self._outlet, self._strips.n, len(scales)
+        shift, roots = self._shift, np.sqrt(caps[:-1] * math.sqrt(width))
+
+        def parts(_: int, z: Array, sizes: Array) -> Array:
+            """Each of the four has a length of at most 1, before its weight."""
+            squares, lost = _levelled(np.square(z - shift) / caps[:-1])
+            scores = np.copysign(np.sqrt(squares / math.sqrt(width)), z - shift)
+            over = np.maximum(sizes[:, 1], caps[-1])
+            distance, lost = sizes[:, 1] / over, np.maximum(lost, 1 - caps[-1] / over)
+            return np.asarray(np.column_stack([squares, distance, scores, lost]) * weights)
+
+        needed = self._exposure_for(caps[:-1], _PRECISION * scales)[self._components]
+        exposure = float(min(needed.max(initial=least), most, self._dearest))
+        shares = [min(_TRACE, _MOST_FOR_TRACE / (exposure * outlet.breadth)), _SCORES, _CAPPED]
+        weights = np.sqrt(np.repeat([1 - sum(shares), *shares], [width, 1, width, 1]))
+        block = mapped(len(weights), parts, self._frame.z, self._sizes(caps[:-1]))
+        sums = bounded.vectors(strips.site, strips.name("variances"), strips.shards, block)
+        (total,), deviation, _ = await outlet.small("variance", sums, exposure)
+
+        factors = np.r_[caps, roots / n * strips.job.settings.centre, 1] / weights
+        squares, means, (lost,) = np.split(total * factors, [width + 1, -1])
+        noise, blur, (doubt,) = np.split(deviation * factors, [width + 1, -1])
+        # The rows' mean score adds its square for each row, and at most once more for a cut one.
+        values = squares - n * _with_sum(means * means - blur * blur)
+        unsure = _with_sum(np.square(2 * n * blur * np.maximum(abs(means), blur)))
+        largest, smallest = ((abs(means) + sign * _COVERED * blur).clip(0) for sign in (1, -1))
+        rows = n + max(lost + _COVERED * doubt, 0)
+        low = squares - _COVERED * noise - rows * _with_sum(largest * largest)
+        high = squares + _COVERED * noise - n * _with_sum(smallest * smallest)
+        deviations = np.sqrt(noise * noise + unsure)
+        is_cut = np.full(width + 1, lost > _TAIL + _SURE * doubt)
+        self._made.append(_Try(values, deviations, low, high, caps, is_cut, shift + means))
+        return self._made[-1]
+
+    def _sizes(self, units: Array) -> Block:
+        """The length of a row's squares in those `units`, and its squared distance from the mean.
+
+        That is the mean's projection on the directions, whose error the scores can measure.
+        """
+        shift, projection = self._shift, self._centre + self._shift
+
+        def sizes(_: int, z: Array, lengths: Array) -> Array:
+            z = z - shift
+            along = (z * projection).sum(axis=1)
+            distances = np.square(lengths[:, 0]) - 2 * along - projection @ projection
+            return np.column_stack([bounded.row_lengths(z * z / units), distances])
+
+        return mapped(2, sizes, self._frame.z, self._strips.lines.sizes)
+
+    @property
+    def _farthest(self) -> float:
+        """The largest such squared distance. A row's squared scores add up to no more."""
+        strips, items = self._strips, self._strips.items
+        longest = (strips.survey.row_bound + _length(items.mean[items.full])) * strips.scale
+        return float(np.square(longest + _length(self._centre + self._shift)))
+
+    @property
+    def _can_go_on(self) -> bool:
+        return self._end - self._outlet.planned > self._budget.usual / 8
+
+    @property
+    def _dearest(self) -> float:
+        return _MOST_MU_SQUARED / self._outlet.breadth
+
+    def _exposures(self, share: float) -> tuple[float, float]:
+        """The least and the most for a try with that share of the budget."""
+        most = share * min(self._budget.noisy, _ONE_TRY * self._budget.most)
+        most = min(most, _ONE_TRY * (self._end - self._outlet.planned))
+        return min(share * self._budget.usual, most), most
+
+    def _exposure_for(self, caps: Array, deviations: Array) -> Array:
+        outlet = self._outlet
+        return np.asarray(np.square(caps / deviations) * outlet.crowding() / outlet.breadth)
 
 
-async def _tries(strips: Strips, frame: Frame, centre: Array, budget: Budget) -> list[_Sums]:
-    """It measures again if the caps were too low, or if some directions have drowned others."""
-    outlet, headroom, shift = strips.outlet, _HEADROOM, np.zeros(len(centre))
-    end, tries = outlet.planned + budget.most, list[_Sums]()
-    components = np.flatnonzero(frame.mix[:, : strips.k].any(axis=0))
-    headroom *= _RAISE if budget.has_crowd else 1
-    starts_wide = budget.has_crowd and not strips.job.layout.inherited
-    for _ in range(_MOST_TRIES):
-        most = min(budget.noisy, _ONE_TRY * (end - outlet.planned))
-        exposures = min(budget.usual, most), most
-        was_cut = starts_wide or any(each.is_cut for each in tries)
-        seen = await _released(strips, frame, centre, shift, headroom, was_cut, exposures)
-        tries.append(seen)
-        values, margins = seen.values[:-1].clip(0), _SURE * seen.deviations[:-1]
-        is_drowned = 2 * np.count_nonzero((values < margins)[components]) > len(components)
-        if budget.has_crowd and len(tries) == 1 and is_drowned:
-            # Usual caps come first then, and this try overrules them where it surely differs.
-            rest = budget._replace(most=end - outlet.planned, has_crowd=False)
-            return [*await _tries(strips, frame, centre, rest), seen]
-        low, high = ((values + sign * margins) / frame.values for sign in (-1, 1))
-        is_uneven = (low.max() > _UNEVEN * high[components]).any()
-        if not (seen.is_cut or is_uneven) or end - outlet.planned < budget.usual / 8:
-            break
-        headroom *= _RAISE if seen.is_cut else 1
-        frame = frame._replace(values=(values + margins).clip(strips.least_value))
-        shift = seen.shift
-    return tries
+def _levelled(squares: Array) -> tuple[Array, Array]:
+    """Rows no longer than 1, and the share that this takes from each one's largest value.
+
+    Only the largest values are cut, so a spike in one direction leaves the others whole.
+    """
+    over, lost = bounded.row_lengths(squares) > 1, np.zeros(len(squares))
+    rising = np.square(np.sort(squares[over], axis=1))
+    room = 1 - np.cumsum(np.pad(rising[:, :-1], ((0, 0), (1, 0))), axis=1)
+    level = np.sqrt((room / np.arange(squares.shape[1], 0, -1)).max(axis=1))
+    lost[over] = 1 - level / squares[over].max(axis=1)
+    squares[over] = np.minimum(squares[over], level[:, None])
+    return squares, lost
 
 
-def _whitened(
-    strips: Strips, frame: Frame, centre: Array, shift: Array, units: Array
-) -> tuple[Block, Block]:
-    """The rows' scores in those `units`, and their two sizes."""
-    white, projection = (
-        mapped(len(units), lambda _, z: (z - shift) / units, frame.z),
-        centre + shift,
-    )
-
-    def sizes(_: int, z: Array, lengths: Array) -> Array:
-        """The length of a row's squares, and its squared distance from the mean's projection."""
-        along = (z * (units * projection)).sum(axis=1)
-        distances = np.square(lengths[:, 0]) - 2 * along - projection @ projection
-        return np.column_stack([bounded.row_lengths(z * z), distances])
-
-    return white, mapped(2, sizes, white, strips.lines.sizes)
+def _with_sum(each: Array) -> Array:
+    return np.append(each, each.sum())
 
 
-async def _released(
-    strips: Strips,
-    frame: Frame,
-    centre: Array,
-    shift: Array,
-    headroom: float,
-    was_cut: bool,
-    exposures: tuple[float, float],
-) -> _Sums:
-    """One try, for an exposure between those two. The `shift` is about the rows' mean scores."""
-    outlet, n, name = strips.outlet, strips.n, strips.name("variances")
-    (least, most), units, width = exposures, np.sqrt(frame.values / n), len(frame.values)
-    white, sized = _whitened(strips, frame, centre, shift, units)
-
-    def parts(_: int, z: Array, sizes: Array) -> Array:
-        """Each of the four has a length of at most 1, before its weight."""
-        over = np.maximum(sizes, caps)
-        squares, distance = z * z / over[:, :1], sizes[:, 1] / over[:, 1]
-        scores, lost = z / np.sqrt(over[:, :1] * math.sqrt(width)), 1 - (caps / over).min(axis=1)
-        return np.asarray(np.column_stack([squares, distance, scores, lost]) * weights)
-
-    end = outlet.planned + most
-    squares, distances = await histograms(outlet, name, strips.shards, sized, _CAPS * most, 48)
-    farthest = np.square((strips.survey.row_bound + _length(strips.items.mean)) * strips.scale)
-    highest = farthest / np.square(units.min())
-    caps = np.array([_cap(squares, headroom, highest), _cap(distances, headroom, farthest)])
-    if was_cut:  # no direction's cap needs raising beyond the row bound
-        units = np.minimum(units, math.sqrt(farthest / caps[0]))
-        white, sized = _whitened(strips, frame, centre, shift, units)
-    needed = np.square(caps[0] / (_PRECISION * n)) * outlet.crowding() / outlet.breadth
-    exposure = float(
-        min(max(needed, least), end - outlet.planned, _MOST_MU_SQUARED / outlet.breadth)
-    )
-    shares = [min(_TRACE, _MOST_FOR_TRACE / (exposure * outlet.breadth)), _SCORES, _CAPPED]
-    weights = np.sqrt(np.repeat([1 - sum(shares), *shares], [width, 1, width, 1]))
-    block = mapped(len(weights), parts, white, sized)
-    sums = bounded.vectors(strips.site, f"sums of {name}", strips.shards, block)
-    (total,), deviation, _ = await outlet.small("variance", sums, exposure)
-
-    each = np.r_[caps[0] * units * units, caps[1]]
-    factors = np.r_[each, np.sqrt(each[:-1] * math.sqrt(width)) / n, 1] / weights
-    values, means, (lost,) = np.split(total * factors, [width + 1, -1])
-    noise, blur, (doubt,) = np.split(deviation * factors, [width + 1, -1])
-    means, blur = (a * strips.job.settings.centre for a in (means, blur))
-    # The mean's error adds its square to those of the scores.
-    excess = n * (means * means - blur * blur)
-    unsure = np.square(2 * n * blur * np.maximum(abs(means), blur))
-    deviations = np.sqrt(noise * noise + np.r_[unsure, unsure.sum()])
-    is_cut = bool(lost > _TAIL + _SURE * doubt)
-    return _Sums(values - np.r_[excess, excess.sum()], deviations, each, shift + means, is_cut)
+def _outside(strips: Strips, centre: Array) -> tuple[Array, Array]:
+    """What the mean outside the directions adds to a try's trace, and how far that may be off."""
+    items, n, scale = strips.items, strips.n, strips.scale
+    mean = _length(np.delete(items.mean, items.full)) * scale
+    outside = math.sqrt(max(mean * mean - centre @ centre, 0))
+    doubt = 2 * _COVERED * items.noise * scale * outside
+    doubt += np.square(_length(items.doubts) * scale) / n
+    of_trace = np.append(np.zeros(len(centre)), 1)
+    return n * outside * outside * of_trace, doubt * of_trace
 
 
-def _has_spikes(tries: list[_Sums], values: Array, chosen: Array, n: int) -> bool:
-    """Whether all caps were far beyond a usual row, and a large share of each `chosen` value."""
-    caps = np.min([each.caps[:-1] for each in tries], axis=0)
-    share = max(_COARSE, _SPIKY * math.sqrt(len(caps)) / n)
-    return bool(share < 1 and (caps[chosen] > share * values[chosen]).all())
+def _stacked(tries: list[_Try]) -> _Try:
+    """With a line for each try."""
+    return _Try(*map(np.array, zip(*tries, strict=True)))
 
 
-async def _capped_singly(
-    strips: Strips, frame: Frame, chosen: Array, shift: Array, exposure: float
-) -> tuple[Array, Array]:
-    """The `chosen` sums of squares, each under a cap of its own, and their deviations."""
-    outlet, shards, k, name = strips.outlet, strips.shards, strips.k, strips.name("own caps")
-    units, farthest = frame.values[chosen] / strips.n, float(strips.n)
-    white = mapped(k, lambda _, z: np.square(z - shift)[:, chosen] / units, frame.z)
-    each = await histograms(outlet, name, shards, white, exposure / 2)
-    caps = np.array([_cap(sizes, _OWN_HEADROOM, farthest) for sizes in each])
-    capped = mapped(k, lambda _, squares: np.minimum(squares / caps, 1), white)
-    lengths = mapped(1, lambda _, parts: bounded.row_lengths(parts)[:, None], capped)
-    (sizes,) = await histograms(outlet, f"lengths of {name}", shards, lengths, exposure / 10)
-    bound = max(_cap(sizes, _HEADROOM, math.sqrt(k)), 1)
-    parts = mapped(k, lambda _, parts: parts / bound, capped)
-    sums = bounded.vectors(strips.site, f"sums of {name}", shards, parts)
-    exposure = min(0.4 * exposure, _MOST_MU_SQUARED / outlet.breadth)
-    (total,), deviation, _ = await outlet.small("variance", sums, exposure)
-    return total * bound * caps * units, deviation * bound * caps * units
+def _pooled(tries: _Try, counted: Array) -> tuple[Array, Array]:
+    """The mean of the first try and the `counted` ones by their precision, and its deviation."""
+    counted = counted & (tries.high >= tries.low.max(axis=0))
+    counted[0] = True
+    weights = counted / np.square(tries.deviations)
+    precision = weights.sum(axis=0)
+    return (weights * tries.values).sum(axis=0) / precision, 1 / np.sqrt(precision)
 
 
-def _cap(sizes: Histogram, headroom: float, highest: float) -> float:
-    return min(headroom * max(sizes.highest(highest), sizes.tail_end(0, highest)), highest)
+def _best(tries: _Try) -> tuple[Array, Array]:
+    """Each value and its deviation. A try counts unless it falls short of those with higher caps.
 
-
-def _best(tries: list[_Sums]) -> tuple[Array, Array]:
-    """Each value and its deviation by the least noisy try that no later one has refuted."""
-    values, deviations = tries[0].values.copy(), tries[0].deviations.copy()
-    for new, noise, *_ in tries[1:]:
-        better = (noise < deviations) | (abs(new - values) > _COVERED * noise)
-        values, deviations = np.where(better, new, values), np.where(better, noise, deviations)
-    return values, deviations
+    A wrong verdict would drown a smooth direction, so it must be certain, unless the bounds
+    already prove that a crowd lies in that direction.
+    """
+    has_crowd = tries.high.min(axis=0) < tries.low.max(axis=0)
+    allowed = np.where(tries.is_cut & has_crowd, _LIKELY, _COVERED)
+    counted, columns = np.zeros_like(tries.is_cut), np.arange(len(has_crowd))
+    for lines in np.argsort(-tries.caps, axis=0, kind="stable"):
+        higher, deviations = _pooled(tries, counted)
+        noise = np.sqrt(np.square(deviations) + np.square(tries.deviations))
+        is_whole = tries.values > higher - allowed * noise
+        counted[lines, columns] = is_whole[lines, columns]
+    return _pooled(tries, counted)
 
 
 def _blended(seen: Array, before: Array, deviations: Array) -> Array:
@@ -302,10 +363,16 @@ def _length(vector: Array) -> float:
     return math.sqrt(np.square(vector).sum())
 
 
-def _relative(errors: Array, values: Array) -> float | None:
-    """The largest error over the least that its value may truly be, unless that is zero."""
-    errors, least = errors[values > 0], (values - errors)[values > 0]
-    return float((errors / least).max()) if len(least) and (least > 0).all() else None
+def _relative(values: Array, low: Array, high: Array, miscount: Array) -> float | None:
+    """The largest error over the smaller of a value and its truth, unless it may be all of that.
+
+    The true number of rows is between the two factors of the `miscount` times the released one.
+    """
+    values, low, high = (a[values > 0] for a in (values, low, high))
+    if not len(values) or low.min() <= 0 or miscount.min() <= 0:
+        return None
+    error = max((values / low).max() * miscount.max(), (high / values).max() / miscount.min()) - 1
+    return float(error) if error < 1 else None
 
 
 async def squares(strips: Strips, scores: Block, exposure: float) -> tuple[Array, float]:
