@@ -63,10 +63,63 @@ The rule of 0.5.0 scaled down every short row, and would have had thin, crowded 
 - **Trusting a quiet search, twice.** In 0.5.0's development the planted test passed because the directions had overflowed. This time the observer got the probes only of items with lines, and so was blind to the others.
   The search also starts from the rarest items, so it must skip those without lines.
 
+## Rows of two to four items
+
+A hit starts at five items. But 100 draws on Gowalla also guessed unshared rows of 2 to 4 items 50 times, and held-out ones once. We took 6 to be chance, and listed a possible leak.
+
+**The comparison was wrong.** It counted a row again in every draw, so it turned on which side of the split a handful of rows fell. The same two commands on release 0.6.0 gave these rows:
+
+| row | rows that have each of its items | draws that guessed it | the same, with the 11 sought rows removed from the data |
+| --- | --- | --- | --- |
+| 16373 | 259, 670, 369 | 12 | 3 |
+| 16761 | 497, 112, 189 | 6 | 3 |
+| 19357 | 670, 594, 183 | 4 | 1 |
+| 25018 | 497, 181, 594 | 3 | 3 |
+| 15018 | 179, 138 | 1 | 3 |
+| three more of popular items | 73 or more | 1 each | 0 |
+| three with a rare item | 4 to 9 for the rarest | 1 each | 0 |
+| 9303, always held out | 670, 369, 409, 459 | 8 | 1 |
+| 17763, always held out | 183, 563, 143, 589 | 1 | 3 |
+
+Every row that recurred is still guessed when it is in no job. Its items are popular and go together, which is what PCA finds, and one user happens to have exactly those.
+The total fell from 33 to 13, but the rows were picked for their luck in the first runs: the two held-out ones fell as much, from 9 to 4.
+In the two fresh runs below, the first four rows were guessed 8 times while they took part, and 9 times while they did not.
+An observer needs no message for such guesses. The 5,356 pairs of its own 104 most popular items hold two unshared rows of the other sites, and a draw's 5,400 short guesses hold a third of one.
+
+The search now counts distinct rows, and makes Fisher's test against the rows that a coin held out at the same sites. `--short-half` holds out half of the short rows, so that two runs have each row once on either side.
+
+    python -m tests.leak gowalla.npz -k 200 --nights 8 --window 7 --no-processes --redraw 10 --draws 50 --secret 4 --short-half 0    # and 5 with 1
+
+| runs and search | exposure | draws | sought rows guessed, of 10,355 | held-out ones | p |
+| --- | --- | --- | --- | --- | --- |
+| the two above | 10 | 100 | 11 | 2 of 1,170 | 0.86 |
+| both halves | 10 | 100 | 4 | 7 of 12,695 | 0.81 |
+| both halves, growing sets of up to 4 only | 10 | 2,000 | 11 | 7 of 12,695 | 0.13 |
+| the same | 100 | 40 | 4 | 0 | 0.04 |
+| the same | 1,000 | 20 | 33 | 1 | 3e-11 |
+
+The rows with a rare item worried us more: all six runs had five sought ones, and no held-out one. The search's first three steps find just that kind, and are cheap, so we ran them alone for the last three lines of the table.
+At the limit, 8.4 million guesses found a sought row 1.9 times as often as a held-out one, with a 95% range of 0.7 to 6. So an effect is neither shown nor ruled out, and at a hundred times the limit the test sees it plainly.
+Some effect must exist, as in any noised sum: a row of two rare items has a mu of 1.1 in their lines. But about one guess in 500,000 was a sought row, and the search does not say which.
+`tests/leak/test_chance.py` repeats the comparison on generated rows, at 10 and at 1,000.
+
+## Sums that the search does not read
+
+Two kinds of release have no side that maps back to items, so the search has nothing to read in them. We checked them on their exact sums instead, in `tests/privacy/test_release.py`.
+
+- **The long rows' squares** are one number, made from each row's length alone. It cannot name an item. It shows a row at the bound by at most 1.4 deviations.
+- **The variances** are made from a row's length and its scores on the job's directions. An item that does not cross has no loadings, so swapping it for another such item changes no integer of those sums.
+  For the other items, they show how far a row lies along a direction, by at most 4.5 deviations in a release. If a component is nearly one item, someone who knows all other rows can so learn that a row has a large value there.
+  That is the confirming of a row that the default limit allows, and `epsilon` bounds.
+
+The worst-case rows reached both releases, and filled the bound of the first. But in 0.6.0 they moved the sum under each component's own cap by only 0.5% of its bound, so they would have missed a wrong bound there.
+The test now adds rows along the components, which filled that bound and did not pass it.
+
 ## One large value
 
 With all probes back, a row of one huge value put its item in 16th place of 200 on average. A small sum is bounded only as a whole, and such a row spends all of that on one item.
 A row is now scaled down on the probes until no item without a line has a value over the usual bound. That gives 88th place, where chance gives 100 ± 20.
+Where 2% of the rows have spikes, or a quarter have prices, the usual bound is near the row bound and mutes little. The item then came 66th and 78th on average, and never first, in 8 jobs each.
 Items with lines are left alone, since the check needs their large values to price them.
 
 ## Earlier reports
@@ -81,7 +134,7 @@ Twelve scripts once showed faults at the border. We ran them again on real nodes
 ## Limits
 
 - The four constants were set by the search on two sets. They prove nothing, and a better search may find more. Only `epsilon` is a guarantee.
-- Whole rows of 2 to 4 items are among Gowalla's guesses more often than held-out ones. The search does not say which guesses are right. We have not checked whether the same few rows recur, or whether they do when held out.
+- A short row of popular items can be guessed whether or not it took part. Taking part may make a short row of rare items a few times likelier to be among the guesses.
 - Draws on one run share its directions, so they are not independent.
 - Noise gives a line to about 3% of the items of one row in a first job, and to more in a job with less exposure. The count itself shows a row by 0.4 deviations.
 - An item that dwindles to a few rows keeps its line until it has left or a cold job runs. So do the items of a version of 0.5.0.
