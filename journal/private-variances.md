@@ -9,7 +9,7 @@ In 0.5.0 the variances were the eigenvalues of a released Gram matrix. Its cap w
 - `variance_error` added up every margin, and was a median of 15 to 20 times the true error, and up to 680 times.
 - The total variance took the mean's error in the first order, and was raised to the components' sum where that was too high. It was 15 to 20% off in 3 of 32 versions on 2,000 answers from 1 to 100.
 
-## What was chosen
+## What was chosen in 0.6.0
 
 One more release has each row's squared white scores, which are only the Gram matrix's diagonal. Its cap is 1.15 times the largest size that a histogram shows, so nothing needs correcting. It has three more parts:
 
@@ -55,7 +55,7 @@ So the stated error is true, but still wide. In 0.5.0 those ratios were 15, 21 a
   Such a try is far noisier, so it overrules an earlier one only by 4.5 deviations.
 - **Taking the mean's error off only once.** Beside incomes, a night's means were ten times a weak score's deviation off, and its variances were then 80 to 400% off. Each try now centres the scores by the last one's.
 
-## Spikes
+## Spikes in 0.6.0
 
 On 10,000 rows of play counts, single variances were 19 to 96% off (cases 302 and 318 of `benchmarks/fresh_jobs.py`). Copied rows were suspected, but the cause is *spikes*: components whose variance lies in a few rows.
 
@@ -74,7 +74,7 @@ The generated cases have nine smooth directions, and three with spikes in some o
 
 A test at 2 deviations kept the noisy value exactly where it was worst. Asking for 12 deviations in a first job left the second line's median at 2.4%.
 
-Three faults are open. In every such run that was looked at, `variance_error` was null and the cost was 8% or more, so the default limit refuses them.
+Three faults stayed open in 0.6.0. In every such run that was looked at, `variance_error` was null and the cost was 8% or more, so the default limit refuses them.
 
 - A night can lose half or more of a variance that lies in ten rows. Its raised try has too little exposure to overrule the one that cut them. Taking the raised try wherever a value had fallen
   brought the median from 74% to 31%, but made others 3 to 9 times too high. A mu squared of 20, from spare exposure, would leave a deviation of about 4%.
@@ -83,11 +83,70 @@ Three faults are open. In every such run that was looked at, `variance_error` wa
   Starting again, as a first job does, at first understated the cost of two nights with a crowd. Nights now price a crowd by the long rows' squares, so they start again too.
   That became necessary when new noise made the weak variances beside incomes 100,000 times too high. Case 302 was not measured again.
 
+## An error that holds for any rows
+
+In 0.6.0, a variance was further off than `variance_error` said in 2 of 926 first jobs, and on 2 of 14 nights under `epsilon = 13`.
+The first suspect was the average with the parent. That was wrong, as the error already included the distance to the night's own measurement.
+The cause was that the caps cut rows which no histogram shows, while the error allowed for one such cell:
+
+| case | what was cut | the measurement's error |
+| --- | --- | --- |
+| 2324 of `benchmarks/fresh_jobs.py` | Three rows that repeat one item, each 0.35% of the variance, under a cap of 0.11% | -0.83%, or 22 deviations |
+| 2470 | The four largest rows of a smooth tail | -1.1%, or 6 deviations |
+| Night 3 of `benchmarks/realistic_nights.py thin --scale 4 --epsilon 13 --seed 304` | At least 70 caps' worth of the first component | -1.5%, or 7 deviations |
+
+The last two were rerun with new noise, where the bias was plain but just within the stated error. Night 12 had another fault in that run: it started with raised caps, and was 29% off.
+With 1, 3 or 6 rows planted at the bound along the weakest component, the stated error was false in all of six jobs.
+
+Each job now makes one try whose only cap is the row bound. It cuts nothing, so it gives an upper bound. A cap only takes away, so every try gives a lower bound. The error is the distance to those bounds, and has no fitted part.
+The scores are centred by a released mean, whose error m adds m squared for each row. For a row that is scaled by c, (c z - m)² is at most c (z - m)² + (1 - c) m², so the lower bound takes off m squared once more for each cut row.
+Under `epsilon` the number of rows has noise too, which the error had left out.
+
+| medians of cases 300 to 339 | first job, before | now | night, before | now |
+| --- | --- | --- | --- | --- |
+| The worst variance's error | 0.35% | 0.47% | 0.49% | 0.58% |
+| The stated error | 2.1% | 7.2% | 5.1% | 32% |
+| Versions whose error is null, or 100% and more | 2 | 3 | 4 | 11 |
+
+That table is of a draft, before the last steps of the next section. On the final code, none of 128 versions was off by more than it stated: cases 5000 to 5039, and 5100 to 5123 under `epsilon = 13`, each with a night.
+The error was null in 16 of the former 80, and in 39 of the latter 48. With a draft, the 14 nights above were within 2.6%, and night 12 within 0.7%. All of them stated null.
+
+Two narrower errors were ruled out on paper. Allowing for a measured number of cells is false for one row that points along a component. A count that proves that no row lies beyond the cap needs a mu squared of about 100, and shows every such row.
+
+## Caps for a crowd
+
+A job that knew of a crowd started with caps that were 256 times higher in all directions, and kept that try unless most components had drowned. That made the weak variances many times too high.
+A first job on plain counts at k = 200 was 32% off (`benchmarks/night.py --quick` with 200,000 rows), and is now 0.7% off.
+
+Every job now starts with usual caps, and raises each component's cap to about a sixth of what it may lack. A try counts unless it falls short of those with higher caps, which is Lepski's method, and those that count are pooled.
+The histogram for each component is gone. These are the errors with spikes in ten rows, on seeds 100 to 139, which nothing was tuned on:
+
+| components | median before | now | worst before | now |
+| --- | --- | --- | --- | --- |
+| Smooth, first job | 0.16% | 0.07% | 26 times | 2.9% |
+| With spikes, first job | 3.1% | 1.3% | 27% | 7.6% |
+| Smooth, night | 0.42% | 0.15% | 31 times | 7.3% |
+| With spikes, night | 7.1% | 3.5% | 98% | 29% |
+
+Such a first job now has an exposure of 2.4 in place of 2.0. The steps were tried on seeds 10 to 69, and each redrew the later noise:
+
+- **Cutting only a row's largest squares,** in place of scaling the whole row, took the smooth components' median error beside spikes in 20 rows from 1.5% to 0.2%.
+- **Keeping the parent's value** where an uncut try was nearer to it than to the cut one failed. It made weak variances up to 9 times too high, and left the worst loss as it was.
+- **Lowering the spares' caps too** cut a crowd that spreads over many directions, as all share one bound. Leaving them at the row bound, with a floor on the others, took a night's worst error from 77% to 31%.
+- **Suspecting a cut only from a gain of six caps** missed such crowds, and lost up to 90%. It is now three.
+- **Dropping every suspected try** chose noisy ones that happened to be high, by up to 65%. One now goes only if it is 2 deviations under those with higher caps, in a direction with a proven crowd.
+- **Skipping the try whose caps hold visible spikes** saved exposure, and gained nothing.
+
+A night can still be far off on a weak component that has caught a few percent of a spike's direction. On the tuning seeds, 3 of 715 components were 34 to 56% off. The night has exposure for about two tries to find that cap.
+That is not shown to be a limit: two sets of rows that differ in ten rows are up to 50 deviations apart at the night's mu squared of 27. The stated error was null there.
+
 ## Limits
 
 - **A component that is mostly one row has no measurable variance.** In a run of case 302, one row was 41 to 67% of each of six components. Without that row, the variance is 33 to 59% of what it is with it.
   A figure within 20% of both does not exist, so one that is always within 20% would tell whether the row is there.
 - **A variance cannot be much more exact than its largest row's share over mu.** Two sets of rows that differ by that row differ by its share, and the release must not tell them apart by more than mu deviations.
   In the campaign's rows that share is 0.24% at k = 16, and 1.5% if noise has drowned the components. A night with an exposure of 0.001 has a mu of 0.36 for all that it sends, so no design keeps it within 1%. 0.4.0 did, by sums without a bound, which gave large rows away.
-- **One mistyped cell can be most of a variance, and stay unseen.** In 30,000 measurements, one value of 600 for 3 makes 89% of a component's. The stated error therefore allows for one cell at the row bound, and is null there.
-  Allowing for every crowd that no release shows would multiply most stated errors by 6 to 15.
+- **One mistyped cell can be most of a variance, and stay unseen.** In 30,000 measurements, one value of 600 for 3 makes 89% of a component's. The stated error is null there.
+- **A true error is at least the share of a row at the bound.** Take a set of rows, and the same with j more rows at the bound along a component. A release with some mu tells them apart by at most j times mu deviations.
+  An error that holds to 4.5 deviations, and is usually narrow for the first set, so needs j times mu to be over 4.5. No try has a mu over 4.5, so that one row stays in doubt. On the campaign's 9,000 rows that is 6% of the weakest variance, where 0.6.0 stated 1%.
+  A whole night of 2 million rows under `epsilon = 13` has a mu of about 0.27. So 17 rows stay in doubt, and each is 1.2% of the weakest variance. No design states under 20% there, even with all of the night's exposure.
