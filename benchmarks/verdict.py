@@ -10,11 +10,12 @@ from scipy.linalg import eigh
 
 from farspan.errors import Refused
 from farspan.report.exact import Pooled, bounded, exact_pca
-from farspan.specs import MAX_PRIVACY_COST, Forecast, SolverSettings
+from farspan.specs import MAX_PRIVACY_COST, MIN_RELIABILITY, Forecast, SolverSettings
 from farspan.weighting import weigh
 
 CHEAP = MAX_PRIVACY_COST / 2  # a job that truly costs less should not be refused
 DENSE_COLUMNS = 2500
+FEWEST_RATINGS = 20  # over which errors are averaged, as a single cosine is largely chance
 
 
 @dataclass
@@ -60,6 +61,16 @@ def cosines(w, best):
     return (w @ left @ right * best).sum(axis=1) / np.maximum(lengths, 1e-300)
 
 
+def misrating(ratings, true):
+    """By how much the ratings over the least one are too high, and all too low, on average.
+
+    The least rating claims nothing, so it cannot be too high, and must not dilute those that are.
+    """
+    errors, claims = ratings - true, ratings > np.float32(MIN_RELIABILITY)
+    over, under = (a.sum() / max(len(a), FEWEST_RATINGS) for a in (errors[claims], -errors))
+    return max(over, 0), max(under, 0)
+
+
 def weighted(sites, weighting, idf):
     values = (weigh(x.indptr, x.indices, x.data, weighting, idf) for x in sites)
     return [
@@ -99,11 +110,10 @@ def _check(verdict, sites, result, raw):
     variance_error = np.abs(variances[real] / along[real] - 1).max(initial=0)
     shown, published = result.mean != 0, result.components.any(axis=0)
     mean_error = np.sqrt(np.square(result.mean - mean)[shown].sum() / max(shown.sum(), 1))
-    ratings = (result.reliability - cosines(w, best))[published]
-    overrated = ratings.sum() / max(len(ratings), 1)
+    overrated, underrated = misrating(result.reliability[published], cosines(w, best)[published])
     verdict.words = (
         f"exposure {quality.exposure:.3g}, {solution.rounds} rounds, "
-        f"{published.mean():.0%} resolved, ratings {overrated:+.2f}"
+        f"{published.mean():.0%} resolved, ratings {overrated:.2f} over, {underrated:.2f} under"
     )
     broken = {
         "understated": verdict.missed > SolverSettings().loss + 1.25 * verdict.reported + 1e-3,
@@ -111,7 +121,8 @@ def _check(verdict, sites, result, raw):
         "variance_error": variance_error > (quality.variance_error or np.inf),
         "mean_noise": mean_error > 1.5 * (quality.mean_noise or np.inf),
         "total_variance": abs(solution.total_variance / total - 1) > 0.02 + verdict.reported,
-        "ratings": abs(overrated) > 0.2,
+        "overrated": overrated > 0.2,
+        "underrated": underrated > 0.2,  # a loss of information, since a rating is cautious
         "unused_items": published[x.sum(axis=0) == 0].sum() > 0.02 * published.sum() + 1,
     }
     if privacy:

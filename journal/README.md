@@ -106,6 +106,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Overrated items under `private`](bug-overrated-items.md)
 - [A night on a wide catalogue overstated its cost](bug-price-of-wide-nights.md)
 - [High ratings for lines of wrong components](bug-ratings-of-wrong-components.md)
+- [Errors that were rated as signal](bug-errors-rated-as-signal.md)
 - [A private night neither priced nor found a trend whose signs cancel](bug-trend-whose-signs-cancel.md)
 - [A night's `total_variance` was a thousand times off](bug-uncentred-nights.md)
 - [Privacy's cost was understated](bug-understated-cost.md)

@@ -78,6 +78,5 @@ Four had ratings at or near the floor below. One, beside money columns, was 0.6 
 
 ## Open
 
-- Beside much larger values, such as prices or money, faint items are rated up to 0.6 too high. Two suspects are untested: the error of an item's mean, which every pass repeats, and steps that a floor on the values damps.
-- Beside a column of years at k = 1, a tenth of the items are rated over 0.4 in some draws.
+- Beside prices, money or years, faint items were rated up to 0.6 too high. [A later entry](bug-errors-rated-as-signal.md) has the causes and the fix.
 - `resolved_entries` is up to 0.01 too high, since the published items are those whose masses the noise has raised.

@@ -152,9 +152,10 @@ class Model(FittedTransformer):
 
     @cached_property
     def reliability_(self) -> Floats | None:
-        """(D,): each item's expected cosine with its exact loadings, if the job measured that.
+        """(D,): a cautious estimate of each item's cosine with its exact loadings, if private.
 
         An item below 0.3 is unresolved: its loadings are zero, and it counts as unknown.
+        Exactly 0.3 marks loadings of which nothing is promised.
         """
         if not self._source.layout.has_reliability:
             return None

@@ -60,6 +60,9 @@ class Price(NamedTuple):
     cost: float  # the share of exact PCA's variance that is missed
     least: float  # about the least that it may be
     residuals: Array  # relative to the values; none if noise hides them
+    sketch: Array  # each component's residual outside the frame, as a column over the probes
+    slopes: Array  # about how far a unit of each residual turns its component
+    turns: Array  # about how much of each spare each component lacks
 
 
 class _Products(NamedTuple):
@@ -239,7 +242,9 @@ async def price(strips: Strips, probes: Probes, found: Found, probing: Probing) 
         loss = _loss(found, seen)
         least, most = (_cost(strips, found, loss, each) for each in (-1, _DOUBT))
         cost, residuals = _blended(least, most, before), _residuals(found, seen, loss)
-        return loss, Price(cost, least, residuals)
+        gaps = abs(values - found.frame.values[strips.k :, None])
+        turns = seen.spares * _slopes(gaps, np.square(seen.spares).sum(axis=0))
+        return loss, Price(cost, least, residuals, seen.probes, loss.slopes, turns)
 
     loss, first = await measured(probing.usual, 0)
     whole, allowed = float(values.sum()) or 1.0, max(probing.doubt, _PRECISION * first.least)

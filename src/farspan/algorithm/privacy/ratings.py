@@ -2,6 +2,7 @@
 
 A rating has two factors. One is how far the line stands out of its own noise. The other is how near
 its components are to exact PCA's, which on a flat spectrum may have quite other ones.
+Those come from a model of the noise. `ceilings` lowers them to what the result's check bears out.
 """
 
 import numpy as np

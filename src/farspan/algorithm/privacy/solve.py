@@ -6,7 +6,7 @@ import numpy as np
 
 from farspan.accountant import DELTA, epsilon_of
 from farspan.algorithm.parent import read_parent
-from farspan.algorithm.privacy import forecast, state, variances
+from farspan.algorithm.privacy import ceilings, forecast, state, variances
 from farspan.algorithm.privacy.course import ENOUGH, Course
 from farspan.algorithm.privacy.estimate import Estimate
 from farspan.algorithm.privacy.passes import Frame
@@ -55,6 +55,7 @@ async def _components(course: Course, found: Estimate, measured: Price) -> Compo
 
     along_parent = await _along_parent(course, found.frame) if job.has_parent else None
     count, mass = await strips.sum(resolved, found.ratings)
+    checked = await ceilings.lowered(strips, course.probes, frame, found.ratings, measured)
     history = np.array(course.rounds)
     quality = Quality(
         missed_estimate=course.missed,
@@ -82,7 +83,7 @@ async def _components(course: Course, found: Estimate, measured: Price) -> Compo
         quality,
         trace=course.variances.trace,
         spares=mapped(strips.m + 4, kept, found.table),
-        reliability=mapped(1, ratings, found.ratings),
+        reliability=mapped(1, ratings, checked),
         places=strips.places,
         along_parent=along_parent,
         spare_values=values[k:],
