@@ -122,6 +122,10 @@ A row is now scaled down on the probes until no item without a line has a value 
 Where 2% of the rows have spikes, or a quarter have prices, the usual bound is near the row bound and mutes little. The item then came 66th and 78th on average, and never first, in 8 jobs each.
 Items with lines are left alone, since the check needs their large values to price them.
 
+The test of this once failed after an unrelated change redrew the noise. In one job the item's count came out at 5.8 for a true 1, so it got a line, as did three empty items.
+It then led those four in 5 of 13 passes, and the test took each lead for a chance of 1 in 200. The test was wrong: the item had a line in 3 of 68 jobs, as its count of 1 predicts, and an empty item in 1.5%.
+With lines forced on all 200 items, its mean place in 80 passes was 106th, and it led twice. The test now gives the other items lines of noise, and counts the jobs with a line separately.
+
 ## Earlier reports
 
 Twelve scripts once showed faults at the border. We ran them again on real nodes.

@@ -112,19 +112,29 @@ def test_a_heavy_row_is_no_component(values):
     assert abs(row @ result.components.T).max() < 0.5 * np.linalg.norm(values)
 
 
+def line_squares(seen, rng):
+    """An item without a line gets one of noise, or the same few would lead in every pass."""
+    noise = rng.normal(0, seen.sigma, seen.lines.shape)
+    return np.square(np.where(np.isfinite(seen.scales)[:, None], seen.lines, noise)).sum(axis=1)
+
+
 @pytest.mark.parametrize("value", [7, 20, 1e4, 1e12])
 def test_one_large_value_names_its_item_in_no_message(value):
-    """Its item is first by chance in one of 200 looks, and a job gives about 20."""
-    places = []
+    """Its item is first by chance in one of 200 looks, and a job gives about 20.
+
+    Noise on its count gives it a line in about one job in 25, as it does to some empty items.
+    """
+    places, with_line, rng = [], 0, np.random.default_rng(0)
     for secret in range(4):
         watcher, sites = Watcher(), with_row(row_of([ITEMS], value, ITEMS + 200))
         _, products = watcher.run(sites, 4, ANY_COST, policy="private", secret=secret)
-        looks = [watcher.sums(), *(np.square(seen.lines).sum(axis=1) for seen in products)]
+        looks = [watcher.sums(), *(line_squares(seen, rng) for seen in products)]
+        with_line += any(seen.lines[ITEMS].any() for seen in products)
         looks += [
             next(patterns(e.sides[0], e.matrix, e.sides[1])) for e in watcher.heard if e.sides
         ]
         places += [np.count_nonzero(look[ITEMS + 1 :] >= look[ITEMS]) for look in looks]
-    assert np.count_nonzero(np.array(places) == 0) <= 3
+    assert np.count_nonzero(np.array(places) == 0) <= 3 and with_line <= 2
 
 
 def test_nor_do_all_of_a_job_s_probes_together_favour_that_item():
