@@ -99,3 +99,13 @@ The author of these changes made this list, and nobody else has checked it yet.
 | The campaign's model that is made anew | The budgets are read before the deletion, and again before the renewal. | Yes for refunds. The renewal stays, so a wrongful refusal of that first job would not show. |
 | `privacy/test_departures.py`, erased users | Their trace must fade as the docs say, and be gone after 45 nights, for one. | **No.** Each item's fall is [0.7 deviations](items-that-leave.md#what-failed) of a night's noise. |
 | `privacy/test_departures.py`, no spare exposure | Items of 150 rows must go in one night, and those of 50 in ten. It replaces an expected failure, which asked for 50 rows in one night. | A smaller promise, which is kept |
+
+## Tests that changed with the stated error of means
+
+The author of these changes made this list, and nobody else has checked it yet.
+
+| test | change | as strict? |
+| --- | --- | --- |
+| `known/test_small_crowds.py`, erased clubs | It asked for all of 12 clubs in two nights, which now depends on the draw. `privacy/test_erased_means.py` asks for 9, and that all are within `mean_noise`. | **No.** An expected failure stays, for a club among many like items. |
+| `privacy/test_departures.py`, 45 nights | Its margin came from `mean_noise`, which has grown. It now names the sums' deviation. | Yes |
+| Other checks against `mean_noise` | None, but the figure is up to 4 times larger. | **Not quite.** `privacy/test_erased_means.py` also bounds the figure and the error by the sums' deviation. |

@@ -33,11 +33,59 @@ The erased club above is no limit. Each of its 30 items falls from 49 rows to 9,
 | A count of rows | 0.004 | 2.0 | 11 | all |
 | The second count, from spare exposure | 0.12 | 4.0 | 22 | all |
 
-So a night also counts again if at least 8 faint items, within two octaves of mass, have together lost half of it and 3.5 deviations. Noise does that to one such group in about 4,000 nights.
-In 12 runs, the club's means fell to under a fifth on the first night in 6, and to 22% on the third in one. The other 5 had not counted again after 4 nights, and so keep the pace of a seventeenth a night.
+So a night also counts again if at least 8 faint items, within two octaves of mass, have together lost 3.5 deviations. In 0.6.0 that had to be half of their mass too.
+Now a quarter is enough, and a fall of 2 deviations is checked with an exposure of 0.015. Neither reads the rows again, since the sums are kept.
+The table has the share of nights on which a rule fires, by 1,000 draws of the noise on the states of 40 erased clubs and of 160 quiet nights.
 
-That rest is open, as is a club among many items of like mass that stay. Counting rows would find the first on one night, and the second in about 2 x (4 / 2)² = 8.
-It needs a second release with a line for each item on every night, for a quarter of the night's exposure, and a stored count for each item.
+| rule | the club is erased | it stays | there is none |
+| --- | --- | --- | --- |
+| 3.5 deviations and half of the mass | 47% | none | none |
+| 2 deviations and half | 77% | 2% | under 1% |
+| **2 deviations and a quarter** | 85% | 3% | under 1% |
+| The same, in single octaves too | 85% | 3% | under 1% |
+| 1.5 deviations and a quarter | 91% | 7% | up to 3% |
+| 2 deviations and half, with unpublished items | 77% | 7% | up to 20% |
+
+In whole jobs on 40 other seeds, the club's means were under 30% after one night in 36, for 20 in 0.6.0. After two nights that was 39 for 30, and after four 40 for 32.
+Of 52 runs with single octaves too, two were not found in 8 nights. In one, 160 other items had like masses. In the other, only 4 of the club's items had been published.
+The new rule fired on 2 of 200 quiet nights in eight shapes, where the old one did not.
+
+## What the stated error covers
+
+`mean_noise` was the deviation of the job's own sums. That covered the error over all items (0.17 of it, or 0.7 after a second count), and that of the club above (0.6).
+It did not cover a club of ones. With 40 to 100 erased users on 3 or 30 items, those items' means were off by 1.7 to 3.6 times the figure in 23 of 24 runs, and one by 5.4.
+A night takes a lone move of under 4 deviations for noise, and forgets the mean of a fallen item that keeps less than that.
+
+The figure now includes the largest distance between a published mean and tonight's sum. That is measured from released values, and needs no constant:
+a mean is off by at most that distance and its sum's noise. The same items are off by 0.1 to 1.0 times the new figure, and no item by over 1.4.
+Its price is that it overstates a usual item's error 20 times, for 6. Following every move would have made the old figure true, and the means 6 times worse.
+
+## A club among many like items
+
+This is open, and no limit. Where hundreds of items have the club's mass, their joint fall shows nothing, and the trace fades slowly, within `mean_noise`.
+To try counting rows, the solver ran on the same 5,000 rows twice: with ratings of 1 to 5 and a club's 2, and with all values set to 1. Forty users on 30 of 3,000 items were erased.
+
+| a night sums | nights until the trace was under a fifth, in six runs |
+| --- | --- |
+| Values | 5, 11, 21, 23, 26, 34 |
+| Rows | 1, 1, 2, 3, 3, 13 |
+
+The two-point calculation agrees. Under an exposure of e, the rows with and without c users on w items are at most c x sqrt(w x e / 1.5) deviations apart at three sites.
+For this club and a whole night's 0.015 that is 22. Only under about 4, or c x sqrt(w) = 40, can no design tell them apart in one night.
+
+But rows help only if they are counted on every night, since it is the first sign that is lacking. These triggers were weighed, and none was built:
+
+| rows are counted | why not |
+| --- | --- |
+| Once faint items seem to have fallen | The kept sums of values then settle it without reading the rows again. Among many like items, nothing seems to have fallen. |
+| After a declared erasure | A site that erases daily would pay on every night. Telling large erasures from small ones would show other sites how many rows were erased. |
+| When the number of rows has fallen | New users hide an erasure, and a steady window would pay on half of its nights. |
+| On every night, where values vary | It works, for a second tally of all entries, a second line for each item, a quarter of the night's exposure, and a stored count for each item. |
+
+## Second counts that could settle nothing
+
+On 20,000 rows of 100,000 items, 0.6.0 counted again on every quiet night from the sixth on, for an exposure of about 0.2 in place of 0.04.
+Dozens of very faint items passed even odds on each night. Now only items whose mass is 4 deviations of the second count have a say, and 1 of 25 nights counted again, for 19.
 
 ## Limits
 

@@ -107,7 +107,7 @@ def test_the_trace_of_erased_users_on_items_that_a_few_others_have_fades_in_45_n
     for _ in range(45):
         night = private(sites, 8, night)
         traces.append(night.mean[items].mean() - true)
-    noise = night.solution.quality.mean_noise / np.sqrt(33 * len(items))  # of gains of 1 / 17
+    noise = 115 / 9000 / np.sqrt(33 * len(items))  # of a night's sums, under gains of 1 / 17
     assert traces[12] < traces[0] / 2 + 3 * noise and traces[38] < traces[0] / 10 + 3 * noise
     assert night.mean[items].mean() < 0.3 * parent.mean[items].mean()
     assert np.median(night.reliability[items]) == 0

@@ -16,6 +16,8 @@ _SHARES = np.array(
 _UNUSUAL = 0.002  # the chance of each but the first, among items of like mass
 _DRIFT = 0.75  # the least share of their mass that such items keep together, if none leaves
 _WORTH = 2, 0.001  # items, and a share of all: undecided ones that are worth a second count
+_SEVERAL = 8  # items, whose fall together is worth a second count
+_FAINT = 4  # deviations of a mass, from which an item shows its own fall
 _GAP = 3, 6  # deviations
 _STRAYS = 0.02  # of the items beyond that gap: so many may lie in it
 _BINS = 8  # of half a deviation each, within which a mass may be all noise
@@ -44,6 +46,20 @@ def odds(before: Array, seen: Array, old: Array, variances: Array) -> Array:
 def are_undecided(odds: Array, before: Array) -> bool:
     """Whether so many items seem to have left tonight that a second count should tell which."""
     return bool(np.count_nonzero((odds > 1) & (before <= 1)) > _WORTH[0] + _WORTH[1] * len(odds))
+
+
+def joint_fall(old: Array, seen: Array, noise: float) -> float:
+    """In deviations: the most that the faint items in two octaves of mass have lost.
+
+    A loss that drift may explain counts as none. Masses far under the noise are left out, since
+    those that have lines are the overstated ones.
+    """
+    own = old > noise / 2
+    octaves = np.frexp(old[own] / noise)[1]
+    sums = (np.bincount(octaves, each, minlength=1) for each in (None, old[own], seen[own]))
+    count, before, now = (np.convolve(each, [1, 1]) for each in sums)
+    fallen = (count >= _SEVERAL) & (before < _FAINT * noise * count) & (now < _DRIFT * before)
+    return float(((before - now)[fallen] / (noise * np.sqrt(count[fallen]))).max(initial=0))
 
 
 def unused(deviations: Array) -> Array:

@@ -30,11 +30,12 @@ _SURE = 5.5  # deviations, of one item among all
 _CLEAR = 4  # the same, of a fall and of what is left after it
 _ARRIVED = 3  # the same, of a mass that may be new. Twice as many need no second count.
 _TOGETHER = 3.5  # the same, of the fall of all items of like mass
+_SUSPECT = 2  # the same, of such a fall that is worth a check
+_CHECK = 4  # times the exposure of a night's count. A true fall of 2 deviations then has 4.5.
 _FADED = 1 / 3  # of the mass from which its line was learned. Under it, an item is not published.
 _WATCHED = 2  # deviations of a mass, under which noise alone would often do that
 _RISEN = 0.8  # of an item's mass. Noise seldom takes that so far above the truth.
 _OFF_CENTRE = 0.7  # the mean's share of the rows' squares, from which its columns are centred
-_SEVERAL = 8  # items, whose fall together is worth a second count
 _AWAITED_BANDS = 64
 
 Sums = Callable[[str, tuple[float, float]], bounded.Sum]
@@ -47,6 +48,7 @@ class Items(NamedTuple):
     mean: Array
     mass: Array
     noise: float  # the deviation of tonight's sums
+    held_back: Array  # how far each mean, times the rows, has been kept from tonight's sum
     doubts: Array  # the deviation of each mass
     news: Array  # how far each mass has risen
     learned: Array  # the mass from which an item's line was learned
@@ -57,8 +59,15 @@ class Items(NamedTuple):
     stated: Array  # whether the parent has kept its line
     full: Array  # the items whose means dwarf all else. Their masses are about those.
     surge: float  # the most that the masses' sure rises may add to one direction's squares
-    recounted: float  # the exposure of a second count
+    recounted: float  # the exposure of any further counts
     total: float  # of tonight's masses, which has none of the bias that blending gives faint ones
+
+    def sum_error(self, cut_off: float) -> float:
+        """The deviation of any one item's mean times the rows, with the most bias that it may have.
+
+        What was held back as noise may have been a true move. `cut_off` is as in `Survey`.
+        """
+        return math.hypot(self.noise, float(self.held_back.max()) + cut_off)
 
     def over(self, units: Array) -> "Items":
         """With each item's figures divided by its unit. The `noise` is the largest."""
@@ -67,6 +76,7 @@ class Items(NamedTuple):
             mass=self.mass / units,
             total=self.total + float(self.mass @ (1 / units - 1)),
             noise=float(self.noise / units.min()),
+            held_back=self.held_back / units,
             doubts=self.doubts / units,
             news=self.news / units,
             learned=self.learned / units,
@@ -188,20 +198,15 @@ def _have_arrived(seen: _Seen, old: Known) -> bool:
     return bool(faint - falls > _CLEAR * math.sqrt(faint + falls))
 
 
-def _have_fallen(seen: _Seen, old: Known) -> bool:
-    """Whether the items in two octaves of mass have together lost over half of it.
+def _joint_fall(seen: _Seen, old: Known) -> float:
+    return absence.joint_fall(old.mass[old.watched], seen.mass[old.watched], seen.noise)
 
-    Masses far under the noise are left out, since those that have lines are the overstated ones.
-    """
-    own = np.flatnonzero(old.watched & (old.mass > seen.noise / 2))
-    octaves = np.frexp(old.mass[own] / seen.noise)[1]
-    count, before, now = (
-        np.convolve(np.bincount(octaves, each, minlength=1), [1, 1])
-        for each in (None, old.mass[own], seen.mass[own])
-    )
-    least = np.maximum(_TOGETHER * seen.noise * np.sqrt(count), before / 2)
-    is_faint = before < _CLEAR * seen.noise * count  # or else each item shows its own fall
-    return bool((is_faint & (count >= _SEVERAL) & (before - now > least)).any())
+
+def _needs_recount(seen: _Seen, old: Known, odds: Array, times: float) -> bool:
+    """With so many `times` the exposure. Items that even that would not settle have no say."""
+    telling = old.watched & (old.mass > _CLEAR * seen.noise / math.sqrt(times))
+    undecided = absence.are_undecided(odds[telling], old.odds[telling])
+    return undecided or _have_arrived(seen, old) or _joint_fall(seen, old) > _TOGETHER
 
 
 async def counted(
@@ -210,6 +215,7 @@ async def counted(
     """From `sums` of the rows less the `offsets`, which the `survey` is of too.
 
     If many items seem to have left or arrived, a night counts again with spare exposure.
+    A fall that may be noise is first checked by a far cheaper count. None reads the rows again.
     """
     warm, more, compute = job.layout.inherited > 0, 0.0, outlet.site.compute
     own = sums(f"moments {outlet.planned}", (survey.row_bound, survey.value_bound))
@@ -217,12 +223,12 @@ async def counted(
     seen = await count(exposure := outlet.share(*_SHARES[warm]))
     if np.array_equal(seen.sums, seen.mass):  # no value is negative, so a negative mean is noise
         old = old._replace(mass=np.where(old.stated | (old.mean >= 0), old.mass, -abs(old.mass)))
-    odds = await compute(_odds, survey, seen, old)
     most = min(_RECOUNT_SHARE * (outlet.most - outlet.usual), _MOST_RECOUNT)
-    undecided = absence.are_undecided(odds[old.watched], old.odds[old.watched])
-    moved = warm and (_have_arrived(seen, old) or _have_fallen(seen, old))
-    if most > 2 * exposure and (undecided or moved):
-        seen = seen.joined(await count(more := most))
+    if most > 2 * _CHECK * exposure and _SUSPECT < _joint_fall(seen, old) <= _TOGETHER:
+        seen = seen.joined(await count(more := _CHECK * exposure))
+    odds = await compute(_odds, survey, seen, old)
+    if warm and most > 2 * exposure and _needs_recount(seen, old, odds, most / exposure):
+        seen, more = seen.joined(await count(most - more)), most
         odds = await compute(_odds, survey, seen, old)
     return await compute(_items, outlet, job, survey, seen, old, odds, offsets, more)
 
@@ -261,6 +267,7 @@ def _items(
         mean=mean * job.settings.centre,
         mass=mass * (left > 0),
         noise=seen.noise,
+        held_back=abs(sums * (left > 0) - seen.sums),
         doubts=doubts,
         news=news,
         learned=learned,

@@ -1,7 +1,5 @@
 """A private job from its first releases on: whether its result may be published, and as what."""
 
-import math
-
 import numpy as np
 
 from farspan.accountant import DELTA, epsilon_of
@@ -67,7 +65,7 @@ async def _components(course: Course, found: Estimate, measured: Price) -> Compo
         resolved_entries=float(np.clip(mass * n * survey.row_bound / (items.total or 1), 0, 1)),
         variance_error=course.variances.error,
         total_variance_error=course.variances.trace_error,
-        mean_noise=math.hypot(items.noise, survey.cut_off) / n * job.settings.centre,
+        mean_noise=items.sum_error(survey.cut_off) / n * job.settings.centre,
     )
     epsilon = epsilon_of(outlet.mu_squared)
     privacy = Privacy(
