@@ -99,6 +99,7 @@ The author of these changes made this list, and nobody else has checked it yet.
 | The campaign's model that is made anew | The budgets are read before the deletion, and again before the renewal. | Yes for refunds. The renewal stays, so a wrongful refusal of that first job would not show. |
 | `privacy/test_departures.py`, erased users | Their trace must fade as the docs say, and be gone after 45 nights, for one. | **No.** Each item's fall is [0.7 deviations](items-that-leave.md#what-failed) of a night's noise. |
 | `privacy/test_departures.py`, no spare exposure | Items of 150 rows must go in one night, and those of 50 in ten. It replaces an expected failure, which asked for 50 rows in one night. | A smaller promise, which is kept |
+| `privacy/test_variances.py`, close errors | `variance_error` had to be under 2%. It must now be under 7 deviations of the uncapped sum, which is about 38%. The limits on the true errors are the same, and a new test plants rows at the bound. | **No.** One row at the bound is 6% of the weakest variance there, so [2% cannot be stated truly](private-variances.md#limits). |
 
 ## Tests that changed with the stated error of means
 
