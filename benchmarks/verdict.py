@@ -15,6 +15,7 @@ from farspan.weighting import weigh
 
 CHEAP = MAX_PRIVACY_COST / 2  # a job that truly costs less should not be refused
 DENSE_COLUMNS = 2500
+WORST_MEAN = 6  # times `mean_noise`. Noise alone takes no item that far.
 FEWEST_RATINGS = 20  # over which errors are averaged, as a single cosine is largely chance
 
 
@@ -110,6 +111,7 @@ def _check(verdict, sites, result, raw):
     variance_error = np.abs(variances[real] / along[real] - 1).max(initial=0)
     shown, published = result.mean != 0, result.components.any(axis=0)
     mean_error = np.sqrt(np.square(result.mean - mean)[shown].sum() / max(shown.sum(), 1))
+    worst_mean = np.abs(result.mean - mean).max()
     overrated, underrated = misrating(result.reliability[published], cosines(w, best)[published])
     verdict.words = (
         f"exposure {quality.exposure:.3g}, {solution.rounds} rounds, "
@@ -120,6 +122,7 @@ def _check(verdict, sites, result, raw):
         "refused": verdict.refusal and verdict.missed < CHEAP,
         "variance_error": variance_error > (quality.variance_error or np.inf),
         "mean_noise": mean_error > 1.5 * (quality.mean_noise or np.inf),
+        "worst_mean": worst_mean > WORST_MEAN * (quality.mean_noise or np.inf),
         "total_variance": abs(solution.total_variance / total - 1) > 0.02 + verdict.reported,
         "overrated": overrated > 0.2,
         "underrated": underrated > 0.2,  # a loss of information, since a rating is cautious

@@ -103,10 +103,40 @@ The author of these changes made this list, and nobody else has checked it yet.
 
 ## Tests that changed with the stated error of means
 
-The author of these changes made this list, and nobody else has checked it yet.
+The author of these changes made this list. The next section checks it.
 
 | test | change | as strict? |
 | --- | --- | --- |
 | `known/test_small_crowds.py`, erased clubs | It asked for all of 12 clubs in two nights, which now depends on the draw. `privacy/test_erased_means.py` asks for 9, and that all are within `mean_noise`. | **No.** An expected failure stays, for a club among many like items. |
 | `privacy/test_departures.py`, 45 nights | Its margin came from `mean_noise`, which has grown. It now names the sums' deviation. | Yes |
 | Other checks against `mean_noise` | None, but the figure is up to 4 times larger. | **Not quite.** `privacy/test_erased_means.py` also bounds the figure and the error by the sums' deviation. |
+
+## From a34d072 to 90617c0, and three older changes
+
+This is an independent, model-run review. The tests that it tightened were run, and the others were only read.
+
+| test | verdict | what now escapes |
+| --- | --- | --- |
+| `privacy/test_variances.py`, close errors | **Weaker, and tightened.** The old 2% asked for a figure that planted rows make false. The new limit of 39% grew with the job's own row bound. It is now 4.5 rows at the bound, about 28%, and never over 30%. On 23 seeds the error was 1.8 to 3.4 rows. | A stated error that widens by up to 80%. |
+| The same file, and `benchmarks/verdict.py`, on `variance_error` | The moved tests have their limits and seeds. But a null error passes, and nulls are now common. | Under `epsilon`, 3 of the test's 4 versions state null, so only the true error's limit of 10% checks them. |
+| `leak/`, short rows | **Stricter.** Short rows could not fail the search before. A control at an exposure of 1,000 fails as it should. | Without `--short-half`, Gowalla needs at least 65 guessed rows to fail, and has 11. One row that leaks in every draw counts once. |
+| `leak/test_single_rows.py`, one large value | **Slightly weaker, with reason.** Leading 4 lines was counted as leading 200. | A line for that item in 2 of 4 jobs, where chance gives 1 in 25. |
+| `engine/test_damage.py`, `test_memory.py`, `test_tile_cache.py`, `campaign/repeats.py` | **Stricter.** A job with damage must commit the same bits, where it could be refused. The tests that went were of mapped and reused files, which are gone. | Arrays that were read are no longer checked to be read-only, though readers share them. `algorithm/test_attempts.py` still catches a write. |
+| `jobs/test_planning.py`, `privacy/test_release.py`, `algorithm/` | As strict. | |
+| `benchmarks/verdict.py` and `real_night/check.py`, on `mean_noise` | **Weaker, and not restored.** The figure grew about 3.5 times for erased clubs, in first jobs too. `verdict.py` now also holds the worst item to 6 times it. That was at most 5.2 in 8 first jobs. | Noise on all means that grows several times. Only `privacy/test_erased_means.py` and the campaign were seen to bound that without the figure. |
+| Erased clubs | **Weaker, and tightened** from 9 of 12 to 10. The expected failure asked for 12. | 0.6.0 removes 3 clubs in 4, so it would meet 9 in 65% of draws, and 10 in 39%. Twelve clubs cannot guard this gain. |
+| Ratings of components that chance has picked | **Weaker.** An expected failure asked for an overrating under 0.15. `privacy/test_ceilings.py` asks only for the least rating, and `verdict.py` passes over such ratings. The two other moved tests are the same. | A line that is pure noise may be rated 0.3. |
+| `node/test_status.py`, moved to `page/` | **Stricter on the whole.** The dots of a finished job's rounds had gone unchecked, and are **restored.** | That the page's answer says "down or cut off". `scenarios/test_why.py` checks those words outside the page. |
+| `engine/test_jobs_at_once.py` | As strict. From 8391cb7 to a34d072 it only gained tests. One of those changed with its rule in 2ae1e60, and is as exact. | |
+| `known/test_leftovers.py` | Its seven tests went before 8391cb7, and the empty file is now deleted. Damaged scratch, an unconfirmed model and a long row's squares have **as strict** successors. Mended erasures and the question about a user's item went with their features. **Two are weaker.** | A repair is repeated only under its id, since without one it is a new load. A site that missed an old release's deletion must now record a loss, which the old test called the bug. |
+
+### Whether the claimed limits are shown
+
+| claim | verdict |
+| --- | --- |
+| [A true error is at least the share of a row at the bound](private-variances.md#limits) | **Not shown at the default limit.** The argument is sound, but it takes the mu of one try, which is this solver's constant. A job's releases add up, and that page gives a night a mu of 5.2, which is over 4.5. Even if granted, it explains 6%, where 12 to 21% is stated. |
+| No design states under 20% on a night under `epsilon = 13` | **Shown,** for that row bound and 4.5 deviations: 4.5 / 0.27 rows of 1.2%. It does not show that the error must be null, which starts at 100%. |
+| A variance is no more exact than its largest row's share over mu | **Shown,** as a deviation: 0.7% for a share of 0.24% and a mu of 0.36. |
+| A component that is mostly one row has no measurable variance | **Shown only where no row may be confirmed,** as under `epsilon`. [The default limit allows that](short-rows.md#sums-that-the-search-does-not-read). The mistyped cell rests on the same argument. |
+| [A short row of popular items is guessed whether or not it took part](short-rows.md#limits) | **Shown** by the controls: 8 guesses with those rows, and 9 without. |
+| Taking part may make a short row of rare items likelier to be guessed | **A measurement, and no limit.** Some effect must exist, but nothing shows that it must be this large, and no tighter rule was tried against it. A range of 0.7 to 6 rules no leak out, and the runs were of 0.6.0. |

@@ -53,6 +53,7 @@ async def test_rounds_keep_their_numbers_and_bytes_when_the_leader_dies(world, p
     await page.shows("#job-facts", "variance missed in all")  # which is from the manifest
     bars, shares = await page.evaluate(BARS), await page.evaluate(SHARES)
     assert [(name, sent) for name, _, sent in bars[: len(before)]] == before
+    assert await page.count("#convergence circle") >= 2
     await page.screenshot(f"new-leader-{policy}", height=1600)
 
     await page.open(world.report(version))

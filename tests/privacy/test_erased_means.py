@@ -38,7 +38,7 @@ def test_the_stated_noise_covers_the_means_of_an_erased_clubs_items(users, width
 
 
 def test_clubs_that_few_other_items_resemble_are_mostly_gone_in_two_nights():
-    """Nine in ten are. The others' traces must be within the stated error."""
+    """39 in 40 are. The others' traces must be within the stated error."""
     gone = 0
     for seed in range(12):
         sites, items, parent = erased_club(seed, 30)
@@ -46,7 +46,7 @@ def test_clubs_that_few_other_items_resemble_are_mostly_gone_in_two_nights():
         gone += night.mean[items].mean() < 0.3 * parent.mean[items].mean()
         for each in first, night:
             assert rms(errors(sites, each)[items]) < each.solution.quality.mean_noise
-    assert gone >= 9
+    assert gone >= 10
 
 
 def test_a_joint_fall_shows_among_as_many_items_that_stay_and_drift_does_not():

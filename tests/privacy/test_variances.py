@@ -36,14 +36,13 @@ def tastes(seed):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_the_stated_errors_are_close(seed):
-    """No release shows one row at the bound, so no true error is much less than its share."""
+    """The stated error is usually 2.5 times the share of a row at the bound, give or take 0.4."""
     result = private(sites := tastes(seed), 16)
     worst, _, of_total = errors(sites, result)
     solution, quality = result.solution, result.solution.quality
     farthest = solution.row_bound + np.linalg.norm(result.mean)
     one_row = farthest**2 / (9000 * solution.explained_variance[-1])
-    deviation = 0.88 * one_row  # of the uncapped try, if the job has no exposure to spare
-    assert worst < 0.01 and quality.variance_error < 7 * deviation
+    assert worst < 0.01 and quality.variance_error < min(4.5 * one_row, 0.3)
     assert of_total < 0.002 and quality.total_variance_error < 0.003
 
 
