@@ -59,16 +59,18 @@ The table counts jobs that are over 0.2 off on average. "Too high" is over the i
 ## On new seeds
 
 These 222 jobs had no part in the choice: seeds 7000 to 7199 with the cost accepted, 14 tables of prices or money, and 8 third nights.
+One of those nights published no item.
 
 | | before | now |
 | --- | --- | --- |
-| Jobs over 0.2 too high, and the worst | 24, 0.83 | 0, 0.16 |
-| Jobs over 0.2 too low, and the worst | 4, 0.27 | 11, 0.62 |
-| The same among the 133 that cost under 1% | 2, 0.27 | 3, 0.39 |
-| Items rated over 0.9 that are over 0.3 too high | 4.4% | 0.2% |
-| The same for ratings from 0.5 to 0.7 | 20% | 4.4% |
+| Jobs over 0.2 too high, and the worst | 23, 0.83 | 0, 0.19 |
+| Jobs over 0.2 too low, and the worst | 4, 0.27 | 9, 0.52 |
+| The same among the 134 that cost under 1% | 2, 0.27 | 3, 0.39 |
+| Items rated over 0.9 that are over 0.3 too high | 4.3% | 0.2% |
+| The same for ratings from 0.5 to 0.7 | 18% | 4.4% |
 
-The price is caution: items rated about 0.4, 0.6 and 0.8 have mean cosines of 0.55, 0.73 and 0.88.
+The price is caution: items rated about 0.4, 0.6 and 0.8 have mean cosines of 0.59, 0.74 and 0.88.
+Of the 63 jobs that were too high, the worst is now 0.19 too high.
 
 ## Limits
 
