@@ -1,8 +1,25 @@
 import asyncio
+import subprocess
+import sys
 
 import numpy as np
+import pytest
+import scipy.sparse as sp
 
 from farspan.sim.local_site import Common
+from tests.engine.harness import split, tastes
+
+CRAMPED = """
+import resource
+from farspan.sim import local_fit
+resource.setrlimit(resource.RLIMIT_NOFILE, (64, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
+local_fit.machine_memory_bytes = lambda: 2**21
+"""
+ROTTING = """
+import os
+write = os.pwrite
+os.pwrite = lambda file, data, offset: write(file, data, offset + 4096)
+"""
 
 
 def test_common_work_is_done_once_until_newer_results_need_its_room():
@@ -22,3 +39,25 @@ def test_common_work_is_done_once_until_newer_results_need_its_room():
 
     assert asyncio.run(ask([1, 1, 2], [1], [3], [2], [1])) == [1, 1, 2, 1, 3, 2, 1]
     assert made == [1, 2, 3, 1]
+
+
+def fit(folder, setup, *options):
+    files = [folder / f"{site}.npz" for site in range(2)]
+    for file, rows in zip(files, split(tastes(60_000, 20_000), [0.5] * 2), strict=True):
+        sp.save_npz(file, rows, compressed=False)
+    script = f"import farspan.node.pinning\n{setup}\nimport farspan.cli.__main__"
+    command = ["fit", "-k", "8", "--out", out := folder / f"out{len(setup)}", *options, *files]
+    run = subprocess.run([sys.executable, "-c", script, *command], capture_output=True, text=True)
+    return run.stderr if run.returncode else np.load(out / "components.npy").tobytes()
+
+
+@pytest.mark.parametrize("workers", ["1", "2"])
+def test_a_fit_with_more_scratch_files_than_a_shell_allows_has_the_usual_bits(tmp_path, workers):
+    found = fit(tmp_path, CRAMPED, "--workers", workers)
+    assert isinstance(found, bytes), found
+    assert found == fit(tmp_path, "")
+
+
+def test_a_fit_whose_disk_misplaces_writes_names_that_disk(tmp_path):
+    error = fit(tmp_path, CRAMPED + ROTTING)
+    assert "has damaged a scratch file" in " ".join(error.split()) and "Traceback" not in error

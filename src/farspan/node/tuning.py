@@ -17,6 +17,11 @@ def tune_process() -> None:
     keep_freed_memory()
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     gc.freeze()  # a full collection would walk all of numba, and stall heartbeats
+    allow_many_files()
+
+
+def allow_many_files() -> None:
+    """Each scratch file stays open, and a usual shell allows only 1,024."""
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     with suppress(ValueError):
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))

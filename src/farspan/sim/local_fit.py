@@ -44,8 +44,9 @@ from farspan.kernels import runs
 from farspan.keystream import Key
 from farspan.node import warm
 from farspan.node.arithmetic import fingerprint
+from farspan.node.tuning import allow_many_files
 from farspan.parameters import Parameters
-from farspan.runtime.memory import divide
+from farspan.runtime.memory import Shape, divide
 from farspan.runtime.spill import Damaged
 from farspan.sim.fitting import Fitted, Inputs, Show, about_row, show_loaded, show_progress
 from farspan.sim.inprocess import LocalSource
@@ -122,7 +123,7 @@ class _Worker:
         work = (entries + _ENTRIES_A_COLUMN * layout.columns * len(names)) * layout.width
         useful = max(_FEWEST_THREADS, round(math.sqrt(work / _WORK_OF_ONE_THREAD)))
         threads = run.threads or min(useful, fair_threads(len(everyone) // len(names)))
-        strip_bytes = layout.strip_width * layout.width * (8 if layout.textbook else 4)
+        strip_bytes = Shape.of(layout).strip_bytes
         budget_bytes = machine_memory_bytes() // 2 // len(everyone)
         memory = divide(budget_bytes, threads, layout.columns, strip_bytes)
         self._run, self.pool = run, ThreadPoolExecutor(threads)
@@ -229,6 +230,7 @@ def fit(
         warm.compile_for_job(jobs[coordinator].layout.width, _is_crowded(inputs))
         show("compiling", 1.0, "kernels, once")
     show("loading", 0.0, "")
+    allow_many_files()
     run = _Run(jobs, staged, threads, traffic, folder, fingerprint())
     solution, source, timeline = _run_in(workers, run, show)
     show("solving", 1.0, "done")
