@@ -80,3 +80,17 @@ The same machine's disk, from four threads. Its host may cache, so the CPU secon
 | writes of 64 MiB, one thread | 2.5 | 0.01 | 1.3 | 0.41 |
 
 So files are opened with `O_DIRECT`. The price is that a job which spills can no longer borrow memory beyond its node's budget.
+
+## Results
+
+`tests/engine/test_damage.py` flips a bit in one of every eight files of six jobs, under both policies. Each sends the very messages of a job that ran in memory.
+
+The price was timed by `benchmarks/night.py --quick --rows 1e5 -k 32 --policy open` (5e7 entries), with old and new in turns on two seeds, on a busy machine.
+All answers were right. One cold job of the old release compiled kernels, and is left out.
+
+| a node's budget | release | cold job, CPU s | night, CPU s | night, GB from the disk | night, resident GB of six nodes |
+| --- | --- | --- | --- | --- | --- |
+| 4 GiB | mapped | 19, 16 | 13, 12 | 0 | 2.2, 2.2 |
+| 4 GiB | read | 16, 17 | 11, 13 | 0 | 2.2, 2.2 |
+| 0.25 GiB | mapped | 16 | 17, 15 | 0 | 2.4, 2.0 |
+| 0.25 GiB | read | 19, 19 | 15, 16 | 2.6 | 1.7, 1.7 |

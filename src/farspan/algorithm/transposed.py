@@ -18,7 +18,7 @@ from farspan.algorithm.grid import Grid
 from farspan.arrays import Array
 from farspan.concurrency import both
 from farspan.dataflow.parts import Parts, in_runs
-from farspan.dataflow.site import Arrays, Site, Take, nothing, whole
+from farspan.dataflow.site import Arrays, Site, Take, bytes_of, nothing, whole
 from farspan.kernels import compact, products
 from farspan.kernels.device import OfStrip
 from farspan.kernels.narrow import fixed_type
@@ -203,7 +203,10 @@ class _Sums:
     def _batches(self, cell: Cell, strips: list[int]) -> list[list[int]]:
         """The shards that a sweep reads together."""
         site, shards, loads = self._site, self._x.shards, self._x.grid.loads
-        read_bytes = self._disk_bytes(cell.name) * (loads[strips].sum() / loads[cell.strips].sum())
+        tiles = [site.peek(cell.name, shard) or () for shard in shards]
+        copied = any(map(products.is_crowded, tiles))  # even from memory, to join their slabs
+        all_bytes = sum(map(bytes_of, tiles)) if copied else self._disk_bytes(cell.name)
+        read_bytes = all_bytes * (loads[strips].sum() / loads[cell.strips].sum())
         read_bytes += self._disk_bytes(self._z.name, self._copies)
         most_bytes = min(site.work_bytes / _BATCHES_IN_MEMORY, site.tasks * _BATCH_BYTES_PER_TASK)
         batches = min(len(shards), 1 + int(read_bytes / most_bytes))
