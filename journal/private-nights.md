@@ -53,8 +53,8 @@ The spare exposure was gone after about 15 nights, and later nights spent 0.02 e
 - **A few rows cannot be seen.** Noise spreads the eigenvalues of a 60 x 60 matrix as far as a trend in about 10 / mu rows would, and a night's look has a mu of 0.7 to 1.1. Such a trend shows once it has grown, since rises add up until a search.
   Where a few rows at the bound can make a component, the look takes up to 0.02 of exposure, and sees 12 rows in two draws of three. Nine rows were missed by 6.5% at a cost of 0.4%.
   Assuming twelve in every cost would refuse quiet nights. So such jobs also release the long rows' sum of squares, whose noise is about one row, and a night prices its rise as one direction.
-  With new secrets and 9 to 39 rows, none of 48 nights then broke its bound. Six rows, which just top the last component and cost 2.4%, broke it by 1.5 points in 2 of 8.
-  Without a crowd, those nights reported 0.2 to 0.6%, but spent 0.08 to 0.11. Long rows that leave at the same time can hide as many new ones.
+  With new secrets and 9 to 39 rows, none of 48 nights then broke its bound. Six rows still did, and long rows that left could hide as many new ones.
+  So a job that can afford it now [measures the longest rows by themselves](hidden-crowds.md).
   Searching for such a crowd found it only roughly, and 9 of 18 nights understated, so one of under 30 rows is now only priced.
 - **A trend that a night cannot search for is priced coarsely.** Sixty probes distort a square by 18%, and on a flat spectrum they tell what the direction had before only to half of the last spare.
   The cost must cover the upper end: one night reported 12% and missed 2.5%. To be within a factor of two, it would need the trend's variance to 5%.

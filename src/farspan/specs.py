@@ -134,6 +134,10 @@ class Guarantee(Struct, frozen=True):
 SKETCH_PROBES = 32
 
 
+COST_FACTOR = 1.25  # times its privacy cost: what a version may miss
+COST_SLACK = 0.001  # what it may miss beyond that and its loss
+
+
 class Quality(Struct, frozen=True, kw_only=True):
     """A version's own account of its accuracy. What was not measured is None."""
 
@@ -147,13 +151,14 @@ class Quality(Struct, frozen=True, kw_only=True):
     variance_error: float | None = None  # private: the most that one may be off, relatively
     total_variance_error: float | None = None  # the same, of the total variance
     mean_noise: float | None = None  # private: the deviation of an item's mean, with any bias
+    unseen_cost: float | None = None  # private: what a crowd that noise hides may cost on top
     shield_entries: int = 0  # these two are only set in versions of release 0.1.0
     shield_cost: float = 0.0
 
     def most_missed(self, loss: float) -> float:
         """The bound that a job with that `loss` keeps."""
         cost = self.privacy_cost + self.shield_cost
-        return loss + (1.25 * cost + 0.001 if cost else 0)
+        return loss + (COST_FACTOR * cost + COST_SLACK if cost else 0)
 
     @property
     def missed_in_all(self) -> float | None:

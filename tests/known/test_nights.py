@@ -21,9 +21,3 @@ def test_a_night_finds_a_trend_on_items_that_its_counts_miss():
 @known(reason="the probes show this trend a third too strong, and the night cannot search")
 def test_a_night_without_spare_pays_nothing_for_a_trend_under_its_components():
     assert_no_dearer_without_spare(0.7)
-
-
-@known(reason="the rise of six rows' squares can lie within a night's noise")
-def test_a_night_prices_six_new_rows_at_the_bound():
-    for secret in range(12):
-        assert max(scouts.excesses_with_a_crowd(6, secret)) <= 0

@@ -53,6 +53,14 @@ def test_a_night_with_little_to_spare_keeps_its_allowance_and_its_bound(most):
     assert night.solution.quality.exposure <= most and excess(sites, night) <= 0
 
 
+@pytest.mark.parametrize("most", [0.03, 0.04])
+def test_a_trend_that_a_weak_search_loses_stays_in_the_cost(most):
+    """About one such search in eight takes noise for the trend."""
+    (sites, _), how = with_fans(0), {"allowance": Allowance(0.015, most), "row_bound": ROW_BOUND}
+    for secret in range(12):
+        assert excess(sites, private(sites, K, calm()[1], secret=secret, **how)) <= 0
+
+
 def test_a_night_finds_a_trend_after_a_parent_with_two_bands():
     """As those of release 0.5.0 have."""
     (sites, trend), parent = with_fans(0), calm()[1]

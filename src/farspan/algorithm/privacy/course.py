@@ -10,6 +10,7 @@ from functools import partial
 import numpy as np
 
 from farspan.algorithm.privacy import estimate, forecast, gram, price, variances, wide
+from farspan.algorithm.privacy.crowd import QUIET
 from farspan.algorithm.privacy.estimate import Estimate
 from farspan.algorithm.privacy.gram import Ritz
 from farspan.algorithm.privacy.lookout import Probes, exposure_to_see
@@ -50,7 +51,6 @@ _HORIZON = 10  # nights, over which a night's caps expect its noise to be averag
 _CHANGED = 0.1  # of the spare exposure, for the pass of a night whose catalogue has changed
 _LOOK_FIRST = 0.7  # of the pass's exposure: the most that the look adds to its own for that
 _WORTH = 0.25  # of its parent's cost: what a trend must add to a night's to be searched for
-_QUIET = 0.03  # the most that a night without news spends of its spare exposure before its check
 _STEADY = 0.15  # the most by which such a night's components differ from its parent's in variance
 _DEARER = 1.5  # times its parent's cost, from which a night makes further passes
 
@@ -176,7 +176,7 @@ class Course:
         """With the best directions first. `boost` is a factor on the usual exposure."""
         strips, outlet, items, crowds = self.strips, self.outlet, np.zeros(0), np.zeros(0)
         strips.source.begin("price")
-        is_quiet = outlet.planned < outlet.usual + _QUIET
+        is_quiet = outlet.planned < outlet.usual + QUIET
         found = await gram.ritz(strips, old.frame, strips.m, boost * self._usual(_RITZ))
         if not self.warm and strips.m < self.job.columns:
             old, found, items = await self._with_wide_items(old, found)
@@ -193,16 +193,22 @@ class Course:
         sight = self.watch.sight if strips.m < self.job.columns else None
         outside = Outside.of(strips, self.variances.trace - new.frame.values.sum(), sight)
         centre = found.centre @ found.mix
-        rivals = [self.watch.hidden, items, crowds + outside.level]
+        exposure = boost * self._usual(_PRICE)
+        end = 0.999 * outlet.most - exposure  # of all other releases
+        ceiling = found.values[strips.k :].max(initial=0) if has_wide else math.inf  # of the spares
+        hidden, long_rows = await self.watch.rivals(new.frame, end - outlet.planned, ceiling)
+        rivals = [hidden, items, crowds + outside.level]
         if has_wide:  # the variances' caps may have cut a spare
             rivals.append(found.values[strips.k :])
         known = price.Found(new.frame, self.variances.deviations, centre, outside, rivals)
-        exposure = boost * self._usual(_PRICE)
-        spare = _CHECK_SPARE[self.warm] * (0.999 * outlet.most - outlet.planned - exposure)
+        spare = _CHECK_SPARE[self.warm] * (end - outlet.planned)
         is_quiet &= abs(float(new.frame.values[: strips.k].sum()) / self._captured - 1) < _STEADY
         before = self.before * is_quiet  # a parent's cost says little of a night that has news
         probing = price.Probing(exposure, min(spare, _MOST_CHECK), _DOUBT[self.warm], before)
-        return new, await price.price(strips, self.probes, known, probing)
+        measured = await price.price(strips, self.probes, known, probing)
+        if long_rows:
+            measured = long_rows.covered(measured, rivals, self.job.settings.loss)
+        return new, measured
 
     async def _with_wide_items(self, old: Estimate, found: Ritz) -> tuple[Estimate, Ritz, Array]:
         """Takes in any that the caps have hidden. Also the values of those still outside."""

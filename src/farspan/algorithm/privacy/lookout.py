@@ -29,7 +29,7 @@ PROBES = 60
 MOST_TRENDS = 8
 _BAND_SHARES = 0.7, 0.1, 0.2  # of a look's exposure
 _FIRST_SHARES = 0.25, 0.1, 0.65  # the same with nothing to compare, where only long rows stand out
-_MOST_MU_SQUARED = 10  # of a matrix, in which a row of one large value would show its item
+MOST_MU_SQUARED = 10  # of a matrix, in which a row of one large value would show its item
 _PROBED_LENGTH = 1.15  # the most that the probes are likely to show of a row, over its length
 _DISTORTION = math.sqrt(2 / PROBES)  # the deviation of a unit vector's square on the probes
 _EDGE = 2.2  # blurs. Noise takes one matrix in 4,000 beyond it.
@@ -49,19 +49,29 @@ class Probes:
         self.w = mapped(PROBES, lambda s, a: a[strips.places(s)] / PROBES**0.5, signs.strips)
         self.scores = strips.lines.muted(signs.scores, strips.survey.value_bound * strips.scale)
 
+    async def along(self, frame: Frame) -> Array:
+        """The frame's directions on the probes, each in a line."""
+        return await self._strips.sum(lambda _, w, p: inner(w, p.astype("f4")), frame.w, self.w)
+
     async def outside(self, frame: Frame) -> Block:
         """The scores of what each row has outside the frame."""
-        along = await self._strips.sum(lambda _, w, p: inner(w, p.astype("f4")), frame.w, self.w)
+        along = await self.along(frame)
         mix = np.vstack([np.eye(PROBES) / PROBES**0.5, -frame.mix @ along])
         return mixed([self.scores, *frame.scores], mix)
 
     async def gram(self, scores: Block, length: float, exposure: float) -> tuple[Array, float]:
         """Of scores up to that length, and the deviation of its noise off the diagonal."""
-        strips, outlet = self._strips, self._strips.outlet
-        sums = bounded.squares(strips.site, strips.name("sketch"), strips.shards, scores, length)
-        exposure = min(exposure, _MOST_MU_SQUARED / outlet.breadth)
-        packed, deviation, _ = await outlet.small("variance", sums, exposure)
-        return bounded.triangle(packed), deviation / math.sqrt(2)
+        return await released_gram(self._strips, scores, length, exposure)
+
+
+async def released_gram(
+    strips: Strips, vectors: Block, length: float, exposure: float
+) -> tuple[Array, float]:
+    """As `Probes.gram`, of any vector for each row."""
+    sums = bounded.squares(strips.site, strips.name("sketch"), strips.shards, vectors, length)
+    exposure = min(exposure, MOST_MU_SQUARED / strips.outlet.breadth)
+    packed, deviation, _ = await strips.outlet.small("variance", sums, exposure)
+    return bounded.triangle(packed), deviation / math.sqrt(2)
 
 
 class Trend(NamedTuple):
@@ -72,6 +82,11 @@ class Trend(NamedTuple):
     rise: float
     least: float
     most: float
+
+    def is_held(self, directions: Array) -> bool:
+        """Whether some of them, as by `Probes.along`, have much of it."""
+        squares = np.square(directions @ self.along * reciprocal(bounded.row_lengths(directions)))
+        return bool(squares[squares > _SURE * _SURE / PROBES].sum() > _SAME)
 
     def is_among(self, others: list["Trend"]) -> bool:
         """Whether they have much of its direction."""

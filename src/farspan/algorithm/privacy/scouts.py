@@ -13,7 +13,16 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import structs
 
-from farspan.algorithm.privacy import bounded, estimate, gram, lookout, passes, shrink, variances
+from farspan.algorithm.privacy import (
+    bounded,
+    crowd,
+    estimate,
+    gram,
+    lookout,
+    passes,
+    shrink,
+    variances,
+)
 from farspan.algorithm.privacy.estimate import Estimate, Step
 from farspan.algorithm.privacy.gram import Ritz
 from farspan.algorithm.privacy.histograms import histograms
@@ -29,16 +38,17 @@ _STEP_SHARE = 0.05  # of a job's spare exposure, for each step of a search. It h
 _MOST_STEP = 0.025
 _QUIET_STEPS = 0.8  # the most for a look before anything is seen
 _PLAIN = 1.5  # times the least that shows: a trend that a look seldom misses
+_CROWD_STEPS = 4  # the most for a look that is to rule out a crowd of ordinary rows
 _FIRST_STEPS = 2  # for a first job's last look, which its nights rest on
 _FANS_STEPS = 2  # for the first pass
 _MOST_FANS_STEPS = 6  # the same, if there are few fans
 _LAST_STEPS = 2  # for the last pass, whose noise stays in the result
 _CAPS = 0.15  # of a pass's exposure, for histograms that show a few dozen fans
 _FEW = 50  # fans, which those may miss at the most exposure
-_FEWEST = 30  # fans, which any histogram may miss
 _FRAIL = 24  # rows at the bound: a component that a crowd may top without showing in a look
 _LENGTHS = 0.3  # of the first look's exposure then, for the long rows' squares
 _LIKELY = 2  # deviations of those
+_SURE = 3  # the same, for deciding to measure the long rows
 _BIAS = 3.0  # as `passes.BIAS`. A trend in a few long rows needs a high cap.
 _LEAST_VALUE = 0.1  # of the weakest component: the least that a scout's step is divided by
 _MOST_PASSES = 5
@@ -55,6 +65,25 @@ _CLIMBING = 1.08  # times its last value: a scout that another pass would improv
 _BLURRED = 0.8  # of the weakest component: a blur that may hide a trend
 
 
+class _Search(NamedTuple):
+    """What a job knew when it began a search."""
+
+    trends: list[Trend]
+    values: Array  # the components'
+    kept: Lookout | None
+
+    def lost(self, values: Array, components: Array) -> list[float]:
+        """The most that its trends still have outside, if the final components lack them.
+
+        A search with little exposure can take noise for a trend, and so can the look after it.
+        """
+        weakest, gained = self.values[-1], max(values.sum() - self.values.sum(), 0)
+        strong = [each for each in self.trends if (each.rise + each.least) / 2 > weakest]
+        is_lost = gained < sum(each.rise - weakest for each in strong) / 2
+        lost = [each for each in strong if is_lost and not each.is_held(components)]
+        return [each.most - gained / len(lost) for each in lost]
+
+
 class Watch:
     """One job's looks and searches.
 
@@ -63,12 +92,16 @@ class Watch:
     """
 
     sight: Sight
+    _exposure: float  # of the look that gave it
 
     def __init__(self, strips: Strips, probes: Probes, old: Lookout | None, worth: float) -> None:
         self._strips, self._probes, self._worth = strips, probes, worth
         self.kept = old if old and lookout.is_comparable(strips, old) else None
         self._long_squares: tuple[float, float] | None = None
         self.hidden = np.zeros(0)  # the most that some directions outside may have
+        self.unseen = 0.0  # the same for one with a crowd that the job has not ruled out
+        self._spare = 0.0  # the exposure that the job had to spare at its first look
+        self._searches: list[_Search] = []
 
     async def searched(self, found: Estimate, usual: float, spare: float, close: bool) -> Estimate:
         """Looks at the `usual` exposure, and spends of the `spare` one to find what it sees.
@@ -79,12 +112,17 @@ class Watch:
         if strips.m == strips.job.columns:
             return found
         step, able = min(_STEP_SHARE * spare, _MOST_STEP), strips.job.settings.rounds is None
+        self._spare = max(self._spare, spare)
         if not close:
             await self._first_look(found, usual, step)
         if close or (
-            usual < step and (self._notable(found) or self._unseen() > self._weakest(found))
+            usual < step and (self._notable(found) or self._risen() > self._weakest(found))
         ):
             await self._look(found, max(usual, step))
+        sharper = 0 if first else self._exposure * self._room(found.frame).look_shortfall()
+        if 0 < sharper <= _CROWD_STEPS * step:
+            await self._look(found, sharper)
+            step = min(_STEP_SHARE * (spare := spare - sharper), step)
         for _ in range(_MOST_SEARCHES if able and step else 0):
             blurred = self.sight.blurred > _BLURRED * self._weakest(found)
             if not blurred and not any(
@@ -97,9 +135,33 @@ class Watch:
                 break
             spare -= strips.outlet.planned - planned
             step = min(_STEP_SHARE * spare, step)
-        rises = ranked([] if first else [self._unseen(), *(a.most for a in self.sight.trends)])
+        rises = ranked([] if first else [a.most for a in self.sight.trends])
         self.hidden, self.kept = np.maximum(rises, self.sight.standing), self.kept or self.sight.now
         return found
+
+    async def rivals(
+        self, frame: Frame, spare: float, ceiling: float
+    ) -> tuple[Array, crowd.Crowds | None]:
+        """The most that some directions outside a result have, and any `Room.crowds`."""
+        if self._strips.m == self._strips.job.columns:
+            return self.hidden, None
+        room, is_night = self._room(frame), self._strips.job.layout.inherited > 0
+        if is_night and self._searches:
+            await self._recall_lost_trends(frame)
+        if spare <= 0 or not room.is_worth_measuring(self._suspected(), self._spare):
+            self.unseen = room.most()
+            return np.maximum(self.hidden, ranked([self._risen() * is_night])), None
+        crowds, self.unseen = await room.crowds(self._suspected(), spare, ceiling)
+        if self.kept:  # later nights go on seeing a harmful crowd as a rise
+            self.kept = self._with_long_squares(self.kept, less=room.harm(crowds))
+        return self.hidden, crowds
+
+    async def _recall_lost_trends(self, frame: Frame) -> None:
+        """Prices them, and leaves them for the next night to see."""
+        k, along = self._strips.k, await self._probes.along(frame)
+        for search in reversed(self._searches):
+            if search.kept and (lost := search.lost(frame.values[:k], along[:k])):
+                self.hidden, self.kept = np.maximum(self.hidden, ranked(lost)), search.kept
 
     async def admitted(self, found: Estimate, w: Block, values: Array, exposure: float) -> Estimate:
         """Merges directions with those values into a first job's, and then looks anew."""
@@ -110,6 +172,7 @@ class Watch:
     async def _search(self, found: Estimate, blurred: bool, step: float) -> Estimate:
         """Afterwards, the sight has only those trends that the search may have missed."""
         strips = self._strips
+        self._searches.append(_Search(self.sight.trends, found.frame.values[: strips.k], self.kept))
         strips.source.begin("search")
         sought, notable = self.sight.trends, self._notable(found)
         wanted = max(((_CLEAR / each.rows) ** 2 for each in notable), default=0)
@@ -127,7 +190,7 @@ class Watch:
         before, seen = found, self.sight
         tops = any(each.values[0] > self._weakest(found) for each in strong)
         if strong or scouts:
-            unseen = tops and any(each.rows < _FEWEST for each in notable) and bool(self.kept)
+            unseen = tops and any(each.rows < crowd.FEWEST for each in notable) and bool(self.kept)
             found = await _merged(strips, found, strong + scouts, step, capped=not unseen)
             await self._look(found, step if self.kept else _FIRST_STEPS * step)
 
@@ -154,7 +217,11 @@ class Watch:
         self.sight = await lookout.look(
             self._strips, self._probes, found.frame, self.kept, exposure
         )
+        self._exposure = exposure
         self._note_long_squares()
+
+    def _room(self, frame: Frame) -> crowd.Room:
+        return crowd.Room(self._strips, frame, self.sight, self._worth)
 
     async def _first_look(self, found: Estimate, usual: float, step: float) -> None:
         """It takes more exposure where a few rows at the bound can make a component."""
@@ -168,10 +235,24 @@ class Watch:
             self._long_squares = await lookout.long_squares(strips, long, share * exposure)
             self._note_long_squares()
 
+    def _with_long_squares(self, seen: Lookout, less: float = 0) -> Lookout:
+        if not self._long_squares:
+            return seen
+        mean = (self._long_squares[0] - less) / (self._strips.n * self._strips.scale**2)
+        return structs.replace(seen, long_squares=mean)
+
     def _note_long_squares(self) -> None:
-        if self._long_squares:
-            mean = self._long_squares[0] / (self._strips.n * self._strips.scale**2)
-            self.sight = self.sight._replace(now=structs.replace(self.sight.now, long_squares=mean))
+        self.sight = self.sight._replace(now=self._with_long_squares(self.sight.now))
+
+    def _suspected(self) -> float:
+        """The most that a crowd may have, unless about as many long rows have left as arrived."""
+        if self._searches:  # which may leave most of one in the spares, where no look sees it
+            return crowd.FEWEST * self._strips.shape.longest**2
+        if not self._long_squares or not self._strips.job.layout.inherited:
+            return self.sight.blind
+        deviation = self._long_squares[1]
+        rise = self._crowd() - _LIKELY * deviation
+        return max(rise, 0) + _SURE * deviation if rise > -_SURE * deviation else self.sight.blind
 
     def _crowd(self) -> float:
         """About the most that the long rows have gained since the last search."""
@@ -181,16 +262,16 @@ class Watch:
         before = (self.kept.long_squares or 0) * strips.n * strips.scale**2
         return float(total + _LIKELY * deviation - before)
 
-    def _unseen(self) -> float:
+    def _risen(self) -> float:
         """About the most that a new crowd may have, if it is too small for a look to measure."""
-        is_glimpsed = any(each.rows < _FEWEST for each in self.sight.trends)
+        is_glimpsed = any(each.rows < crowd.FEWEST for each in self.sight.trends)
         return self._crowd() if is_glimpsed else min(self._crowd(), self.sight.blind)
 
     def _is_findable(self, trend: Trend, found: Estimate, step: float) -> bool:
         """A small crowd near the bound would be found only roughly, and no check could tell."""
         is_heavy = self._crowd() > self._weakest(found)
         is_audible = trend.rows * math.sqrt(_MOST_FANS_STEPS * step) > _AUDIBLE
-        return is_audible and not (is_heavy and trend.rows < _FEWEST)
+        return is_audible and not (is_heavy and trend.rows < crowd.FEWEST)
 
     def _weakest(self, found: Estimate) -> float:
         return float(found.frame.values[self._strips.k - 1])

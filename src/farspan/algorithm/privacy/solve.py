@@ -54,12 +54,14 @@ async def _components(course: Course, found: Estimate, measured: Price) -> Compo
     along_parent = await _along_parent(course, found.frame) if job.has_parent else None
     count, mass = await strips.sum(resolved, found.ratings)
     checked = await ceilings.lowered(strips, course.probes, frame, found.ratings, measured)
+    unseen = max(course.watch.unseen - float(values[:k].min()), 0)
     history = np.array(course.rounds)
     quality = Quality(
         missed_estimate=course.missed,
         residuals=measured.residuals.tolist(),
         history=(history / history[-1] * values[:k].sum() / (course.variances.trace or 1)).tolist(),
         privacy_cost=measured.cost,
+        unseen_cost=unseen / (unseen + float(values[:k].sum()) or 1),
         exposure=outlet.exposure,
         resolved_items=float(count / job.columns),
         resolved_entries=float(np.clip(mass * n * survey.row_bound / (items.total or 1), 0, 1)),

@@ -1,0 +1,59 @@
+# What a few long rows can hide from a private job
+
+## Problem
+
+Among 15,000 rows of 12 entries, with a row bound R of 18, the fourth eigenvalue is 5.8 R². Six equal rows at the bound make a direction of 7 R², and missing it costs 2.4%.
+Nights reported under 0.8% in 2 of 8 draws. First jobs, which had not been tried, reported 0.3 to 0.7% for 2.1% in 12 of 12.
+
+A night priced the rise in the long rows' sum of squares, plus two deviations of 1.4 R². That left out the parent's noise, of 0.9 R², and the 1.3 R² that the other rows have along the crowd.
+Long rows that left lowered the sum. Apart from that, the cost assumed four hidden rows, while the look's own deviations leave room for 16 in such a night, and for 9 in a first job.
+
+## What was chosen
+
+`privacy/crowd.py` releases the Gram matrix of the longest rows alone, on the frame and on 16 probes, with each row at its true length. It needs no earlier job to compare with.
+The look's deviations say whether a hidden crowd could matter, and from which length on rows must be measured. The exposure follows from the strength that is to be ruled out.
+
+Each step was tried on 12 secrets. "Default" is the same rows under the bound that a job picks, with a crowd of 15.
+
+| step | jobs outside their bound, before and after |
+| --- | --- |
+| The matrix, in first jobs too | Six rows in a first job: 12, then 0 |
+| Measuring in the check, and judging what is affordable at the first look | Six rows, while 12 leave: 12, then 0. Further passes had used up the spare exposure, and the crowd was forgotten. |
+| Measuring after every search, with the spares | Default, in a first job: 8, then 0. A search leaves much of a crowd in the spares, where no look sees it. |
+| Pricing the long rows' residual, in components that hold a crowd | 18 rows, while 30 leave: 5, then 0 |
+| Centring the spares' and the probes' blocks separately, spending in full on a suspicion, and measuring on any night with news | Default, while 15 leave: 3 of 24, then 0 of 24 on other seeds |
+
+A second fault showed in nights with little to spare. Their search took noise for a trend of 90 rows. The look after it had less exposure than the first, so the trend seemed to have shrunk, and was forgotten.
+With an allowance of 0.03, 5 of 40 nights missed 15% and reported 2 to 4%. A trend now stays in the cost unless the final components have its direction or have gained its variance.
+None of 150 nights with allowances of 0.03 to 0.06 then broke its bound.
+
+## What failed
+
+- **Adding every crowd that a job cannot rule out to its cost.** With a night's exposure of 0.018, that refused 12 of 12 quiet nights under the default bound, at 6% for a miss of 0.08%.
+  That figure is now `unseen_cost`, beside the cost.
+- **Measuring on every night that has spare exposure.** Quiet nights with an eigenvalue k of 7 R² went from 0.04 to 0.08. A night without news now stays within 0.03 of its usual exposure for the first release.
+- **Fewer probes.** In a simulation of six rows at a mu squared of 10, a quiet matrix left room for 3.9, 3.2, 3.1 and 3.1 R² with 4, 8, 12 and 20 probes.
+  For rows that share 85% of their squares, the bound fell short in 11%, 6%, 3% and 2% of the draws.
+- **Adding the crowd's upper end to the check's.** One job reported 2.2% for 0.36%. The cost is now raised only until its bound covers the crowd.
+- **Trusting the spares' values** to limit a crowd among them. A night measures those under a cap.
+- **Judging a search by its scouts' values** left 5 of 160 nights outside their bound. Judging it only by the gain in variance overpriced 4 of 15 nights that had found their trend, at about 3% for 0.4%.
+
+## Limits
+
+Take two datasets with the same row lengths. In one, m rows at the bound point in independent random directions. In the other, they point along one random direction, with random signs.
+Every release of lengths has the same law for both, and every item's sum has the same mean and variance. They differ in how pairs of items go together.
+
+On p probes, an entry of the long rows' Gram matrix has the variance c / (2 mu²) from noise, and F / p² from the unlike rows. The unit is R², c is 1.5 at three sites, and F is the sum of those rows' fourth powers of length.
+So the eigenvalues spread with the deviation b, where b² = p c / (2 mu²) + F / p. For every p, that is at least sqrt(2 c F) / mu.
+A crowd of m < b rows raises no eigenvalue out of the spread, and ruling one out takes m of about 3 b.
+
+| case | F | mu² | 3 b | the crowd that matters |
+| --- | --- | --- | --- | --- |
+| R = 18, at the most that one matrix may have | 8 | 10 | 3.7 | 3.7 |
+| R = 18, with half of a usual night | 8 | 1 | 6.6 | 3.7 |
+| The default bound, with half of a usual night | about 30 | 1 | 9.2 | 9.7 |
+
+So a usual night cannot rule out the crowd under the high bound. Under the default one it would need half of its exposure for that, and more than the other half for the look that covers the shorter rows.
+This is a calculation for Gram matrices on random probes, and no proof about every possible release.
+
+A quiet night that has spare exposure and does not spend it is a choice of budget, and no limit. Its `unseen_cost` says what it leaves open.

@@ -1,0 +1,205 @@
+"""Bounds what a *crowd*, a few long rows that are alike, may have outside a job's components.
+
+A look has the noise of the longest row on each of 60 x 60 entries, which can hide twenty such rows.
+It needs that many probes to tell a trend from the mass of ordinary rows. The longest rows are few,
+so a matrix of them alone needs fewer probes, and hides less than half as much at the same exposure.
+
+That matrix is compared with no earlier one, so rows that leave cannot hide rows that arrive.
+journal/hidden-crowds.md has what it costs, and what a job that cannot afford it may overlook.
+"""
+
+import math
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.algorithm.privacy import bounded
+from farspan.algorithm.privacy.lookout import MOST_MU_SQUARED, Sight, released_gram
+from farspan.algorithm.privacy.outside import Outside, gain
+from farspan.algorithm.privacy.passes import Frame
+from farspan.algorithm.privacy.price import Price
+from farspan.algorithm.privacy.strips import Strips
+from farspan.arrays import Array, reciprocal
+from farspan.dataflow.blocks import Block, mapped
+from farspan.specs import COST_FACTOR, COST_SLACK
+
+PROBES = 16  # the first of the lookout's
+QUIET = 0.03  # the most that a night without news spends of its spare exposure before its check
+FEWEST = 30  # rows, which any histogram may miss
+_SURE = 3  # deviations, by which chance may have lowered a crowd's eigenvalue
+_CHANCE = 3.6  # blurs: the highest bound that a matrix without a crowd is likely to give
+_STANDING = 1.5  # times the farthest that chance has taken an eigenvalue the other way
+_SHARPER = 3  # times the first release's exposure, for a second one
+_SPARE = 0.25  # of a job's spare exposure: the most for which it would rule out a crowd
+_AIM = 0.9  # of a harmless crowd: what a look should rule out, as later releases move the values
+
+
+class Spectrum(NamedTuple):
+    """Of the long rows' Gram matrix, the largest first."""
+
+    vectors: Array
+    most: Array  # that a crowd along each may have
+    standing: Array  # whether chance cannot explain each
+
+    @staticmethod
+    def of(gram: Array, noise: float) -> "Spectrum":
+        """`noise` is the deviation that the release adds to an entry off the diagonal.
+
+        With the unlike rows, such an entry has a deviation d, and the eigenvalues have the
+        deviation blur = d * sqrt(size). A crowd of the strength s makes one that is
+        s + blur ** 2 / s over their mean, with a deviation of d * sqrt(2). This solves that for s.
+        """
+        values, vectors = (each[..., ::-1] for each in np.linalg.eigh(gram))
+        middle = values[1:].mean()
+        standing = values - middle > _STANDING * (middle - values[-1])
+        others = values[max(standing.sum(), 1) :]
+        values, count = values - others.mean(), len(others)
+        blur = max(others.std(), noise * math.sqrt(count))
+        high = values + _SURE * blur * math.sqrt(2 / count)
+        most = (high + np.sqrt((high * high - 4 * blur * blur).clip(0))) / 2
+        return Spectrum(vectors, most, standing)
+
+
+class Crowds(NamedTuple):
+    """What the long rows show of a result, as sums of squares."""
+
+    values: Array  # the components'
+    rivals: Array  # the most that some directions outside may have
+    lacking: float  # what the components would gain by turning to the rest of their crowds
+
+    def covered(self, checked: Price, known: list[Array], loss: float) -> Price:
+        """Raises a cost, which has the `known` rivals, until its bound holds with these too.
+
+        The rivals are upper ends already, so the check's own margin is not added to them.
+        """
+        rivals, whole = [self.rivals, *known], float(self.values.sum())
+        gains = [gain(self.values, each) for each in rivals]
+        likely = checked.least + (checked.cost - checked.least) / 3  # of -1 to +2 deviations
+        lacking = self.lacking / (whole + self.lacking)  # which the check may have seen too
+        kept = 1 - max(likely, lacking)
+        kept *= (whole + max(gains[1:])) / (whole + max(gains))
+        cost = (1 - kept - loss - COST_SLACK) / COST_FACTOR
+        return checked._replace(cost=max(checked.cost, cost, lacking))
+
+
+class Room:
+    """The room that one look leaves for a crowd. All strengths are sums of squares.
+
+    A job does not spend to rule out a loss of under `worth`, as a share of the variance.
+    """
+
+    def __init__(self, strips: Strips, frame: Frame, sight: Sight, worth: float) -> None:
+        values, shape = frame.values[: strips.k].clip(strips.least_value), strips.shape
+        self._strips, self._frame, self._probed = strips, frame, sight.scores
+        self._blind, self._values = sight.blind, values
+        # The other rows have about the level along a crowd's direction, and the crowd adds to that.
+        self._level = Outside.of(strips, float(np.trace(sight.gram)), sight).level
+        trifle = max(worth, strips.job.settings.loss) * float(values.sum())
+        self._harmless = max(float(values.min()) - self._level, 0) + trifle
+        self._ordinary = (shape.long / shape.longest) ** 2  # such a row's share of the longest
+        self._most_exposure = MOST_MU_SQUARED / strips.outlet.breadth
+
+    def most(self, share: float = 1) -> float:
+        """Of a direction with a hidden crowd, whose squares are that share of the longest's."""
+        return self._level + share * self._blind
+
+    def look_shortfall(self) -> float:
+        """How many times the look's exposure would rule out a crowd of ordinary rows, or 0."""
+        excess = self._ordinary * self._blind / self._harmless
+        return (excess / _AIM) ** 2 if excess > 1 else 0
+
+    def harm(self, crowds: Crowds) -> float:
+        """The value of one direction that would cost as much as they may, or 0 for a trifle."""
+        lacking = crowds.lacking * (crowds.lacking > self._strips.shape.longest**2)
+        value = float(self._values.min()) + gain(self._values, crowds.rivals) + lacking
+        return value * (value > self._level + self._harmless)
+
+    def is_worth_measuring(self, suspected: float, spare: float) -> bool:
+        """Whether a hidden or `suspected` crowd matters, and the job can afford to rule it out."""
+        outlet, needed = self._strips.outlet, self._needed()
+        is_cheap = not 0 < outlet.usual + QUIET - outlet.planned < needed  # or the night has news
+        matters = max(suspected, self._blind * is_cheap) > self._harmless and self._ordinary < 1
+        return matters and min(2 * needed, self._most_exposure) <= _SPARE * spare
+
+    async def crowds(self, suspected: float, spare: float, ceiling: float) -> tuple[Crowds, float]:
+        """Those of long rows, and the most that a direction may have with one of shorter rows.
+
+        No mix of the spares has more than the `ceiling`.
+        Unless harm is `suspected`, it spends in full only if a first release leaves room for it.
+        """
+        share = max(_AIM * min(self._harmless / self._blind, 1 / 2), self._ordinary)
+        rows, longest = self._long_rows(share), self._strips.shape.longest
+        released = partial(released_gram, self._strips, rows, longest)
+        most = min(spare / 2, self._most_exposure)
+        first = min(self._needed() * (1 + _SHARPER * (suspected > self._harmless)), most)
+        second = min(_SHARPER * first, most - first)
+        gram, noise = await released(first)
+        if second > 0 and self._rivals(gram, noise, ceiling)[0] > self._level + self._harmless:
+            weight = second / (first + second)
+            gram += weight * ((await released(second))[0] - gram)
+            noise *= math.sqrt(1 - weight)
+        found = Crowds(self._values, self._rivals(gram, noise, ceiling), self._lacking(gram, noise))
+        return found, self.most(share)
+
+    def _rivals(self, gram: Array, noise: float, ceiling: float) -> Array:
+        """The most that directions outside the components may have, the largest first."""
+        k, m = self._strips.k, self._strips.m
+        # Unlike rows add about the same to each spare, and more to each probe.
+        blocks = gram[k:m, k:m], gram[m:-1, m:-1]
+        usual = [np.median(np.linalg.eigvalsh(each)) if each.size else 0 for each in blocks]
+        gram = gram - np.diag(np.repeat([0, *usual, 0], [k, m - k, PROBES, 1]))
+        hidden = min(Spectrum.of(gram[m:, m:], noise).most[0], self._blind)
+        seen = Spectrum.of(gram[k:, k:], noise)
+        crowds = seen.most[seen.standing]
+        shares = np.square(seen.vectors[: m - k, seen.standing]).sum(axis=0)
+        # Among the spares, the other rows have only what a crowd leaves of the ceiling.
+        others = ceiling - crowds * shares
+        crowds += shares * (others.clip(0, self._level) - self._level)
+        return np.sort(self._level + np.r_[max([hidden, *crowds[:1]]), crowds[1:]])[::-1]
+
+    def _lacking(self, gram: Array, noise: float) -> float:
+        """What components that hold much of a crowd would gain by turning to its rest.
+
+        A search finds a crowd only roughly, and the check's cap then hides its residual.
+        """
+        k, values = self._strips.k, self._values
+        inside, row = gram.diagonal()[:k], self._strips.shape.longest**2
+        squares = (np.square(gram[k:, :k]) - noise * noise).sum(axis=0)  # of their residuals
+        least = squares - _SURE * math.sqrt(2 * (len(gram) - k)) * noise * noise
+        # Unlike rows make little of a component, and a square of under `inside * row`.
+        are_alike = (least > inside * row) | ((least > 0) & (inside > values / 2))
+        squares = np.square(np.sqrt(squares.clip(0)) + _SURE * noise)  # the most that they may be
+        squares *= are_alike & (_SURE * math.sqrt(2) * noise < inside) & (inside < FEWEST * row)
+        # Each turns in the plane that it spans with the rest of its rows.
+        gaps = abs(values - self._level - squares * reciprocal(inside)) / 2
+        return float((np.sqrt(gaps * gaps + squares) - gaps).sum())
+
+    def _needed(self) -> float:
+        """The exposure at which noise alone would seldom leave room for a harmful crowd."""
+        outlet, longest = self._strips.outlet, self._strips.shape.longest
+        blur = longest * longest * math.sqrt(PROBES * outlet.crowding() / 2)  # at a mu of 1
+        return (_CHANCE * blur / self._harmless) ** 2 / outlet.breadth
+
+    def _long_rows(self, share: float) -> Block:
+        """A vector for each row whose squared length is over that share of the longest's.
+
+        It has the row's scores on the frame, and then the direction of its rest on the probes.
+        It is as long as the row, since so few probes would distort that. What `Lines.muted` takes
+        from the rest goes to one more column, which names no item.
+        """
+        strips, lines = self._strips, self._strips.lines
+        least = share * strips.shape.longest**2
+
+        def vectors(_: int, probed: Array, z: Array, sizes: Array, unmuted: Array) -> Array:
+            few = probed[:, :PROBES]
+            few = few * (reciprocal(bounded.row_lengths(few))[:, None] * unmuted)
+            rest = np.hstack([few, np.sqrt(1 - unmuted * unmuted)])
+            whole = np.hstack([z, rest * bounded.row_lengths(probed)[:, None]])
+            lengths = sizes[:, 0] * (np.square(sizes[:, 0]) > least)
+            return np.asarray(whole * (lengths * reciprocal(bounded.row_lengths(whole)))[:, None])
+
+        unmuted = lines.muted(strips.ones(), strips.survey.value_bound * strips.scale)
+        return mapped(
+            strips.m + PROBES + 1, vectors, self._probed, self._frame.z, lines.sizes, unmuted
+        )
