@@ -81,7 +81,63 @@ Of the first 242 jobs on new seeds, 2 committed outside their bound. Further che
 | A night that had lost a component, or 40% of its rows, kept its parent's cost | Only a quiet night leans on its parent, and never so far that the check's high end is outside the bound |
 | The merge without a cap scrambled jobs with little exposure (21% missed became 64%), and mixed components on rows of ones | It is skipped if its noise is over 0.3 of the weakest spare, and on even values unless an item surely tops a component |
 
-Dear jobs can still understate their cost, mostly on flat spectra. Measuring the spares' residuals is the next thing to try: in several understated jobs, the missing direction showed most in a spare's.
+A merge is made despite its noise if that is under 0.05 of a suspect's sure value (`_WORTHWHILE_NOISE`). At 0.3, a job with little exposure missed 77%.
+Its false suspect had a ratio of 0.14, and true spikes have 0.02 to 0.03.
+
+## Directions that the residuals hardly show
+
+Of 926 jobs, one committed outside its bound (seed 2422), and four dear ones were outside it. To tell bias from bad luck, each was run again on the same rows with other noise.
+The model was also given the exact residuals, and the exact gain within the job's own directions. All were bias, and the first guess, that the residuals were measured too short, was wrong.
+
+| seed | draws | missed | reported | with exact inputs | cause |
+| --- | --- | --- | --- | --- | --- |
+| 2422 | 16 | 1.0 to 1.5% | 0.6 to 2.2% | 0.5 to 1.8% | The caps weaken the direction of 20 crawlers, so it spreads over the spares. Those read up to 1.4 R² too low, at a deviation of 0.02. |
+| 2120 | 6 | 11 to 12% | 9 to 13% | 8 to 10% | Noise kept the passes from a lone direction, three residuals over the weakest spare |
+| 2270 | 6 | 3.0 to 4.4% | 2.6 to 14% | 2.6 to 14% | A skewed spectrum with a dense top. It ended 2.0 to 2.4 residuals over the weakest spare, and the flatness gave about one. |
+| 1130 | 6 | 11 to 13% | 4 to 8% | 4 to 7% | About ten items far stronger than the weakest component had no loading, and the probes' blur named few of them |
+| 2452 | 3 | 18 to 22% | 3 to 8% | 5 to 7% | Crawlers had 13 R² outside, which no Gram matrix showed, and more in the spares |
+| 2069 | 3 | 2.9 to 7.4% | 4.6 to 5.0% | 3.4 to 3.8% | A direction of 14 R² was split into a spare of 9 and a part outside of 6 |
+
+Two families of rows were built to provoke these faults. One has 40 flat spectra with just enough crawlers to make a component, and 3 of those jobs were outside their bound.
+The other has 24 skewed spectra whose spares tie with the last component, and 7 were outside before the least edge below. None is now.
+The options were compared on the recorded releases of 200 to 360 jobs.
+
+| option | result |
+| --- | --- |
+| The Gauss-Radau bound for every component, in place of the semicircle | Mends 2422 and 2270, but refuses 2 of 74 cheap jobs, for none before |
+| The spares' exact residuals in the edge | No gain: 2422 still reports half of its miss at worst |
+| The strongest spare counts one R² more | 2422 reports at least 1.07 of its miss, but a job that misses 0.2% is refused |
+| **It counts 1.5 R² times the flatness squared, and in a dear job at least one R²** | 2422 reports at least 0.98 of its miss, and that job commits |
+| **An edge of at least two residuals,** as in a random matrix | 2270 rises from 0.74 to 1.4 of its miss at worst, and the ties from 0.35 to 0.81. The median of other jobs goes from 1.56 to 1.60. |
+| That, on residuals with the allowance for the check's noise | A night reported 0.97% for 0.23% |
+| Gauss-Radau for one component at 3.5 residuals, in every dear job | Mends 2120, but nights that missed 3.4% reported 6 to 9% |
+| **The same, only if the last component is within a residual of the weakest spare** | The median of 2120 rises from 0.86 to 1.17 |
+| Bound an item without a loading by its mass times the largest value | 24 R² for a true 21 in 1130, but 59 for 15 in seed 266 |
+| **Measure the heaviest such items among the suspects** | 1130 rises from 0.36 to 0.87 at worst |
+| Bound a crowd by the sum of the broad rows' squares | Useless: ordinary broad rows make up to 740 R² in cheap jobs, and the crawlers of 2452 make 17 |
+| **The direction of all items alike is always a suspect** | 2452 misses 3 to 11% in five draws of six, and reports more |
+| The spares' residuals without a cap, on all rows | False costs of 3% for 0.1% and of 32% for 1.1%, from ordinary residuals and the probes' blur |
+| **The same on the long rows, and only where the blur is small** | Reports 32% for 19% in the sixth draw of 2452, and 7.6% for 6.5% in 2069 |
+| **Two deviations on the gap between the last component and the first spare,** where there were 0.7 | A near tie that noise swaps reports 0.85 of its miss at worst, and 0.46 before |
+
+The Gauss-Radau rule is a true bound, given the mean, the variance and the upper end of the spectrum along a residual. That end is what no release shows: the 3.5 and the 1.5 are fitted.
+A job is *dear* by degrees, from a cost of 1% to one of 4%, so that caution never refuses a job under the default limit.
+
+## The tail of the check
+
+The worst case is a miss that is all in one residual. Let its true square be 1, and let the noise add N to that on average.
+The 60 probes then read s = (1 + N) X - N, where X is a chi-squared variable with 60 degrees of freedom over 60, whose deviation is b = 0.183.
+The check prices 1.15 (s + 2b (s + N (1 + 2b))), with s at least 0. If the model of the spectrum is right, that gives these probabilities:
+
+| N | the cost is under the miss | 1.25 times the cost is |
+| --- | --- | --- |
+| 0 | 1.3% | 0.06% |
+| 0.5 | 1.3% | 0.18% |
+| 1.39, the worst | 1.2% | 0.40% |
+
+The bound's further 0.2 points lower these, and so does a miss that is spread over several residuals. The probes are fixed, so their part of X stays with a dataset from job to job.
+A swap of the closest pair is priced too low when the noise on their gap tops two deviations, which has a probability of 2.3%.
+Gaussian noise has no largest value, so no finite margin makes any of these zero.
 
 ## The forecast
 
@@ -102,5 +158,6 @@ The high end is wide, typically 25 times the cost, as crawlers and copied rows r
 
 - **About four rows at the bound show in no release.** The probes' Gram matrix has a noise of about R² / 3 on each entry at a mu squared of 10, so its noise alone has eigenvalues of 5 R². More would show a single row.
   The cost assumes one such crowd, so a job whose weakest value is under 4 R² is overstated by what that crowd would gain.
+- **A crowd of up to about 15 rows at the bound can be overlooked,** if the spares hold none of it and it lies along no suspect. That matters only where the weakest value is smaller still.
 - **The check's noise is of the order of one row.** With k = 1 and a value of 10 R², one row moves the miss by about 0.5%, and the cost is uncertain by as much.
 - **The cost has no proof.** A direction a little stronger than the weakest component, which the passes never touched, shows neither in a residual nor among the probes' blur.

@@ -5,12 +5,6 @@ import pytest
 from tests.privacy.test_fresh_jobs import assert_has_its_wide_items, run  # noqa: F401
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a high cost can be understated")
-def test_dear_jobs_keep_their_bounds(run):  # noqa: F811
-    for seed in 2120, 2270, 1130:
-        assert "understated" not in run(seed).faults
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="some draws leave wide items out")
 def test_a_job_with_many_wide_items_finds_them(run):  # noqa: F811
     assert_has_its_wide_items(run(494))

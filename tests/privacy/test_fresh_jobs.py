@@ -33,6 +33,22 @@ def test_a_job_of_ten_thousand_rows_reports_about_what_it_misses(run, name):
     assert verdict.reported < 3 * verdict.missed + 1e-3, verdict
 
 
+HIDDEN = {
+    "the caps make the crawlers' direction pass for a spare": 2422,
+    "noise keeps the passes from a lone direction": 2120,
+    "the residuals lie at the end of the spectrum": 2270,
+    "strong items have no loading": 1130,
+    "the crawlers' direction is too faint for a look": 2452,
+    "a spare holds half of a wide item": 2069,
+}
+
+
+@pytest.mark.parametrize("name", HIDDEN)
+def test_the_cost_covers_a_direction_that_the_components_residuals_hardly_show(run, name):
+    verdict = run(HIDDEN[name])
+    assert not {"error", "understated"} & set(verdict.faults), verdict
+
+
 def assert_has_its_wide_items(verdict):
     assert verdict.missed < 0.06 and "understated" not in verdict.faults, verdict
 

@@ -6,6 +6,7 @@ journal/private-cost.md compares the model with exact PCA.
 """
 
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -14,9 +15,26 @@ from farspan.algorithm.privacy.lookout import PROBES, Sight
 from farspan.algorithm.privacy.strips import Strips
 from farspan.arrays import Array, exp, log, reciprocal
 
-_EDGE = 2.5  # residuals, by which a flat spectrum tops a direction in it. A random one's is 2.
+_EDGE = 2.5  # residuals, by which a flat spectrum tops a direction in it
+_RANDOM_EDGE = 2.0  # the same, for a random matrix. The top of a skewed spectrum may be as dense.
+_LONE_EDGE = 4.0  # the same, for one direction that stands apart from it
 _SURE = 3  # deviations
 _HALVINGS = 40
+
+
+class Top(NamedTuple):
+    """What a frame shows of the upper end of the spectrum outside."""
+
+    weakest: float  # the frame's least value
+    unsure: float  # by which an item outside may top that unnoticed
+    residual: float  # a usual one's length, with no allowance for the check's noise
+
+    def drowns(self, value: float) -> float:
+        """From 0 to 1: whether a component's value is within a residual of the weakest.
+
+        If it is clear of that, the passes have found it, and would have found a stronger one too.
+        """
+        return float(np.interp(value - self.weakest, [self.residual / 2, self.residual], [1, 0]))
 
 
 class Outside(NamedTuple):
@@ -26,6 +44,7 @@ class Outside(NamedTuple):
     level: float  # their mean, each weighted by itself: about the variance along a residual
     largest: float  # the least that the largest may be
     cubes: float  # the sum of the cubes of those that stand out
+    gram: Array  # on the probes, without its diagonal
 
     @staticmethod
     def of(strips: Strips, rest: float, sight: Sight | None) -> "Outside":
@@ -35,7 +54,7 @@ class Outside(NamedTuple):
         probes gives the sum of that power of the eigenvalues.
         """
         if sight is None:
-            return Outside(0, 0, 0, 0)
+            return Outside(0, 0, 0, 0, np.zeros((PROBES, PROBES)))
         apart = sight.gram - np.diag(sight.gram.diagonal())
         total = max(np.trace(sight.gram) + _SURE * math.sqrt(2 * PROBES) * sight.noise, 0)
         noised = float(np.square(apart).sum()) * PROBES / (PROBES - 1)
@@ -49,27 +68,48 @@ class Outside(NamedTuple):
         chance = min(max(rest, 0), total) * (1 / count + 1 / strips.n)
         least = max(squares - doubt, 0)
         level = max(chance, least / (max(total, math.sqrt(least)) or 1))
-        return Outside(float(total), float(level), float(largest), float(cubes - level * squares))
+        standing = float(cubes - level * squares)
+        return Outside(float(total), float(level), float(largest), standing, apart)
 
-    def lifted(self, values: Array, residuals: Array, weakest: float, unsure: float) -> Array:
+    def lifted(self, values: Array, residuals: Array, top: Top, edge: float = _EDGE) -> Array:
         """The exact eigenvalues that components with those values and residuals stand for.
 
-        The variance along a residual is taken to be spread in a semicircle about the level. That
-        ends above the frame's `weakest` value, by more on a flat spectrum, where noise mixes
-        strong directions with weak ones for little residual. It may be `unsure` higher still.
+        The variance along a residual is taken to be spread in a semicircle about the level.
         """
-        usual = float(np.quantile(residuals[len(values) // 2 :], 0.5, method="lower"))
-        shared = weakest + min(_EDGE * usual * self.flatness(weakest) + unsure, _EDGE * usual)
-        edge = np.maximum(shared, self.level + _EDGE * residuals.clip(usual))
-        low = np.maximum(values, edge)
-        high = low + math.sqrt(2) * residuals
-        for _ in range(_HALVINGS):
-            middle = (low + high) / 2
-            gaps = middle - self.level
-            gaps += np.sqrt((gaps * gaps - np.square(edge - self.level)).clip(0))
-            under = middle < values + 2 * residuals * residuals * reciprocal(gaps)
-            low, high = np.where(under, middle, low), np.where(under, high, middle)
-        return np.asarray(high)
+        reach = self._reach(residuals, top, edge)
+
+        def slopes(gaps: Array) -> Array:
+            return 2 * reciprocal(gaps + np.sqrt((gaps * gaps - reach * reach).clip(0)))
+
+        return self.level + _eigenvalues(values - self.level, residuals, reach, slopes)
+
+    def at_worst(self, values: Array, residuals: Array, top: Top) -> Array:
+        """The same, if one component hides a lone direction that noise has kept the passes from.
+
+        Of all spreads with a semicircle's mean, variance and end, the one that gains most has a
+        fifth of its weight at that end: it is the Gauss-Radau rule with two nodes.
+        """
+        reach = self._reach(residuals, top, _LONE_EDGE)
+
+        def slopes(gaps: Array) -> Array:
+            return np.asarray(reciprocal(gaps - reach) / 5 + 4 / 5 * reciprocal(gaps + reach / 4))
+
+        most = self.level + _eigenvalues(values - self.level, residuals, reach, slopes)
+        lifted = self.lifted(values, residuals, top, _RANDOM_EDGE)
+        worst = np.argmax(most - lifted)
+        lifted[worst] = most[worst]
+        return lifted
+
+    def _reach(self, residuals: Array, top: Top, edge: float) -> Array:
+        """How far the variance along each residual may top the level.
+
+        It ends above the frame's weakest value, by more on a flat spectrum, where noise mixes
+        strong directions with weak ones for little residual.
+        """
+        usual = usual_of(residuals)
+        over = edge * usual * self.flatness(top.weakest) + top.unsure
+        shared = top.weakest + min(max(over, _RANDOM_EDGE * top.residual), edge * usual)
+        return np.asarray(np.maximum(shared - self.level, edge * residuals.clip(usual)))
 
     def flatness(self, weakest: float) -> float:
         """From 0 to 1: how near the level is to the frame's weakest value."""
@@ -90,6 +130,24 @@ class Outside(NamedTuple):
         """The same, for components that are zero and so have no residual, by Cauchy-Schwarz."""
         count = int(np.count_nonzero(values == 0))
         return np.full(count, math.sqrt(self.level * self.total / max(count, 1)))
+
+
+def usual_of(residuals: Array) -> float:
+    """That of the weaker components, which the spares are taken to have too."""
+    return float(np.quantile(residuals[len(residuals) // 2 :], 0.5, method="lower"))
+
+
+def _eigenvalues(
+    gaps: Array, residuals: Array, reach: Array, slopes: Callable[[Array], Array]
+) -> Array:
+    """Solves x = gap + residual ** 2 * slopes(x) from the `reach` up. All count from the level."""
+    low = np.maximum(gaps, reach)
+    high = low + math.sqrt(2) * residuals
+    for _ in range(_HALVINGS):
+        middle = (low + high) / 2
+        under = middle < gaps + residuals * residuals * slopes(middle)
+        low, high = np.where(under, middle, low), np.where(under, high, middle)
+    return np.asarray(high)
 
 
 def gain(values: Array, others: Array) -> float:

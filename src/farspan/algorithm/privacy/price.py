@@ -9,14 +9,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from farspan.algorithm.privacy import bounded, passes, shrink
+from farspan.algorithm.privacy import bounded, passes, shrink, wide
 from farspan.algorithm.privacy.histograms import histograms
 from farspan.algorithm.privacy.lookout import PROBES, Probes
-from farspan.algorithm.privacy.outside import Outside, gain
+from farspan.algorithm.privacy.outside import Outside, Top, gain, usual_of
 from farspan.algorithm.privacy.passes import Frame
 from farspan.algorithm.privacy.strips import Strips
 from farspan.arrays import Array, exp, log, reciprocal
 from farspan.dataflow.blocks import Block, mapped
+from farspan.specs import MAX_PRIVACY_COST
 
 _CAPS = 0.1  # of a release's exposure, for its histograms
 _VALUE_MU_SQUARED = 4  # the most that one value of a row gets in a release on the probes
@@ -24,13 +25,16 @@ _TAIL_MU_SQUARED = 2  # of the number of rows far over the cap
 _BIAS = 2.0  # as `passes.BIAS`
 _LEAST_GAP = 0.1  # of a value, to the variance along its residual, before that is measured
 _DOUBT = 2  # deviations that are added to the cost, as understating is the worse fault
+_BLUR = math.sqrt(2 / PROBES)  # the relative deviation of a square on the probes
 _PRECISION = 0.2  # of the cost: what noise may add to it before the release is made again
 _DRIFT = 0.3  # of its cost: the deviation of what a night adds
 _BOUND = 1.25  # times the cost: what a version may miss
 _SLACK = 0.003  # about what it may miss beyond that
 _MODEL_ERROR = 1.15  # a margin on the residuals' squares, for the model of the spectrum outside
+_DEAR = 0.04  # a cost from which the worst case of that model counts in full
 _UNSURE = 1.5  # large values, by which an item outside may top the weakest spare unnoticed
 _UNSEEN = 4  # rows at the bound: a crowd that the noise of any look may hide
+_CUT = 1.5  # rows at the bound: what the caps may take from a direction unnoticed
 _MOST_NOISE = 0.25  # on the probes, over a residual's square, for that to be reported
 _LEAST_KEPT = 0.99  # of the variance under the cap, for the same
 
@@ -164,20 +168,22 @@ def _inside(found: Found, seen: _Products) -> tuple[float, float]:
     gram[k:, :k] = seen.spares * np.sqrt(shares.reshape(squares.shape))
     slopes = _slopes(abs(values - spares[:, None]), squares.sum(axis=0))
     doubt = 2 * math.sqrt((slopes * slopes * squares * noise).sum())
-    return max(float(np.linalg.eigvalsh(gram)[-k:].sum() - values.sum()), 0), doubt
+    # The values' own noise may have swapped the closest pair.
+    pair = [values.argmin(), k + spares.argmax()]
+    swap = np.diff(found.frame.values[pair])[0] + _DOUBT * _length(found.deviations[pair])
+    return float(max(np.linalg.eigvalsh(gram)[-k:].sum() - values.sum(), swap, 0)), doubt
 
 
 def _loss(found: Found, seen: _Products) -> _Loss:
     values = (found.frame.values - found.deviations)[: len(seen.noise)].clip(0)
     noise = PROBES * np.square(seen.noise)
     squares = np.square(seen.probes).sum(axis=0) - noise
-    blur = math.sqrt(2 / PROBES)  # of a square on the probes
-    slopes = _slopes((values - found.outside.level).clip(0), np.maximum(squares, blur * noise))
+    slopes = _slopes((values - found.outside.level).clip(0), np.maximum(squares, _BLUR * noise))
     inside, doubt = _inside(found, seen)
     # A square that has come out low also makes its own doubt seem low.
-    most = squares.clip(0) + noise * (1 + _DOUBT * blur / math.sqrt(len(values)))
-    doubt = math.hypot(doubt, blur * _length(slopes * most))
-    curable = _DOUBT * (doubt - blur * _length(slopes * squares.clip(0)))
+    most = squares.clip(0) + noise * (1 + _DOUBT * _BLUR / math.sqrt(len(values)))
+    doubt = math.hypot(doubt, _BLUR * _length(slopes * most))
+    curable = _DOUBT * (doubt - _BLUR * _length(slopes * squares.clip(0)))
     capped = np.square(1 - seen.kept) * values.sum()
     # The passes have capped those rows too, so they may well point along a residual.
     longer = seen.beyond * (seen.beyond + 2 * math.sqrt(max(np.median(squares), 0)))
@@ -214,13 +220,37 @@ def _cost(strips: Strips, found: Found, loss: _Loss, deviations: float) -> float
     squares = squares * linear / (loss.slopes @ squares or 1)
     weakest = np.r_[values, spares[spares > 0]].min()
     unsure = _UNSURE * float(np.square(strips.survey.value_bound * strips.scale))
-    lifted = outside.lifted(values, np.sqrt(_MODEL_ERROR * squares), weakest, unsure)
-    unseen = np.square([strips.shape.longest]) * (1 if len(strips.items.full) else _UNSEEN)
-    rivals = outside.rivals(values), outside.instead_of_zeros(values), *found.rivals, unseen
-    missed = (lifted - values).sum() + max(gain(lifted, each) for each in rivals)
-    missed = max(min(missed, outside.total), linear) + loss.inside
+    measured = np.minimum(squares, loss.squares.clip(0) * (1 + _BLUR))
+    top = Top(weakest, unsure, usual_of(np.sqrt(_MODEL_ERROR * measured)))
     captured = max(values.sum() - _length(found.deviations[: strips.k]), 0)
-    return float(missed / (captured + missed)) if captured else 1.0
+
+    def share(exact: Array, cut: float) -> float:
+        rivals = _rivals(strips, found, cut)
+        missed = (exact - values).sum() + max(gain(exact, each) for each in rivals)
+        missed = max(min(missed, outside.total), linear) + loss.inside
+        return float(missed / (captured + missed)) if captured else 1.0
+
+    # The flatter the spectrum, the more a capped direction mixes with others and so hides.
+    residuals, cut = np.sqrt(_MODEL_ERROR * squares), _CUT * outside.flatness(weakest) ** 2
+    lifted = outside.lifted(values, residuals, top)
+    likely = share(lifted, cut)
+    # Noise that costs more than the default limit can hide a whole direction, or a whole row.
+    lone = top.drowns(values.min()) * (outside.at_worst(values, residuals, top) - lifted)
+    caution = float(np.interp(likely, [MAX_PRIVACY_COST, _DEAR], [0, 1])) * (deviations > 0)
+    return likely + caution * max(share(lifted + lone, max(cut, 1)) - likely, 0)
+
+
+def _rivals(strips: Strips, found: Found, cut: float) -> list[Array]:
+    """The values that directions other than the components may have, in lists that may overlap.
+
+    The strongest spare may be one only because the caps have `cut` so many rows from it.
+    """
+    outside, (values, spares) = found.outside, np.split(found.frame.values, [strips.k])
+    row = np.square([strips.shape.longest])
+    unseen = row * (1 if len(strips.items.full) else _UNSEEN)
+    demoted = np.sort(spares[spares > 0])[-1:] + cut * row
+    zeros = outside.instead_of_zeros(values)
+    return [outside.rivals(values), zeros, *found.rivals, unseen, demoted]
 
 
 def _blended(least: float, most: float, before: float) -> float:
@@ -232,13 +262,45 @@ def _blended(least: float, most: float, before: float) -> float:
     return max(blend, (most - _SLACK) / _BOUND)  # the rows may have changed unnoticed
 
 
+def _again(strips: Strips, found: Found, probing: Probing, loss: _Loss, first: Price) -> float:
+    """The exposure of a second release, or 0 if the first has left little doubt."""
+    whole, before = float(found.frame.values[: strips.k].sum()) or 1.0, probing.before
+    allowed = max(probing.doubt, _PRECISION * first.least)
+    exposure = 2 * probing.usual * loss.curable / (allowed * whole)
+    if first.cost < (1 - _DRIFT) * before - probing.doubt:  # perhaps only as the cap is lower
+        exposure = max(exposure, 3 * _TAIL_MU_SQUARED / strips.outlet.breadth)
+    elif first.cost < (1 + _DRIFT) * before + allowed:
+        return 0
+    exposure = min(exposure, probing.spare)
+    return exposure if exposure >= 2 * probing.usual else 0
+
+
+def _is_faint(strips: Strips, found: Found) -> bool:
+    """Whether a component is so weak that directions which no look shows may top it."""
+    faint = wide.FAINT * strips.shape.longest**2 + found.outside.level
+    return bool(found.outside.total and found.frame.values[: strips.k].min() < 2 * faint)
+
+
+async def _inherited(strips: Strips, found: Found) -> float:
+    """A dear parent's cost, less what the night has gained on it. Otherwise 0.
+
+    Only a first job measures the directions that the passes leave untried, and they stay missing.
+    """
+    parent, k = await strips.source.parent_solution(), strips.k
+    before = sum(parent.explained_variance) * strips.n * strips.scale * strips.scale
+    if parent.quality.privacy_cost <= MAX_PRIVACY_COST or not before:
+        return 0
+    # Losses count as far as noise explains them. Otherwise, its gains would wear the cost away.
+    now = max(found.frame.values[:k].sum(), before - _length(found.deviations[:k]), 0)
+    return float(1 - (1 - parent.quality.privacy_cost) * now / before)
+
+
 async def price(strips: Strips, probes: Probes, found: Found, probing: Probing) -> Price:
     """Of the first k directions that were `found`."""
     values, before = found.frame.values[: strips.k], probing.before
     probed = await probes.outside(found.frame)
 
-    async def measured(exposure: float, hidden: float) -> tuple[_Loss, Price]:
-        seen = await _products(strips, probed, found, exposure, hidden)
+    def priced(seen: _Products) -> tuple[_Loss, Price]:
         loss = _loss(found, seen)
         least, most = (_cost(strips, found, loss, each) for each in (-1, _DOUBT))
         cost, residuals = _blended(least, most, before), _residuals(found, seen, loss)
@@ -246,13 +308,19 @@ async def price(strips: Strips, probes: Probes, found: Found, probing: Probing) 
         turns = seen.spares * _slopes(gaps, np.square(seen.spares).sum(axis=0))
         return loss, Price(cost, least, residuals, seen.probes, loss.slopes, turns)
 
-    loss, first = await measured(probing.usual, 0)
-    whole, allowed = float(values.sum()) or 1.0, max(probing.doubt, _PRECISION * first.least)
-    exposure = 2 * probing.usual * loss.curable / (allowed * whole)
-    if first.cost < (1 - _DRIFT) * before - probing.doubt:  # perhaps only as the cap is lower
-        exposure = max(exposure, 3 * _TAIL_MU_SQUARED / strips.outlet.breadth)
-    elif first.cost < (1 + _DRIFT) * before + allowed:
-        return first
-    if (exposure := min(exposure, probing.spare)) < 2 * probing.usual:
-        return first
-    return (await measured(exposure, loss.capped / whole))[1]
+    seen = await _products(strips, probed, found, probing.usual, 0)
+    loss, first = priced(seen)
+    if exposure := _again(strips, found, probing, loss, first):
+        seen = await _products(strips, probed, found, exposure, loss.capped / (values.sum() or 1))
+    _, last = priced(seen)
+    if not _is_faint(strips, found):
+        return last
+    is_first, rivals = not strips.job.layout.inherited, list(found.rivals)
+    exposure = min(probing.usual, (0.999 * strips.outlet.most - strips.outlet.planned) / 2)
+    if exposure > 0 and (is_first or last.cost > MAX_PRIVACY_COST):
+        rivals.append(await wide.half_held(strips, probed, found.frame, found.outside, exposure))
+    if exposure > 0 and is_first:
+        rivals.append(await wide.untried(strips, found.frame, exposure))
+    found = found._replace(rivals=rivals)
+    least = 0 if is_first else await _inherited(strips, found)
+    return last._replace(cost=max(priced(seen)[1].cost, least))
