@@ -27,6 +27,25 @@ A second fault showed in nights with little to spare. Their search took noise fo
 With an allowance of 0.03, 5 of 40 nights missed 15% and reported 2 to 4%. A trend now stays in the cost unless the final components have its direction or have gained its variance.
 None of 150 nights with allowances of 0.03 to 0.06 then broke its bound.
 
+The final code was tried on 24 new secrets for each case, half of them on new rows. The percentages are medians.
+
+| case | outside the bound | missed | reported |
+| --- | --- | --- | --- |
+| A quiet night, and a first job without a crowd | 0 and 0, and none refused | 0.1% | 0.2% |
+| Six rows in a night | 0 | 2.1% | 5.2% |
+| The same, while six leave | 0 | 2.0% | 4.7% |
+| Six rows in a first job | 0 | 1.8% | 4.3% |
+| 18 rows, while 30 leave | 0 | 4.1% | 5.8% |
+| 12 rows of half the squared length | 0 | 2.2% | 5.4% |
+| Nine rows that share 70% of their items, while nine leave | 1, which reported over 2.3% | 3.3% | 5.5% |
+| Default, while 15 leave | 0 | 1.3% | 3.6% |
+| Default, in a first job | 0 | 1.3% | 3.7% |
+
+Sixteen probes can still distort a crowd whose rows are only partly alike, which is the likely cause of that one.
+
+Quiet nights on these rows spend 0.18 instead of 0.09, and 0.12 instead of 0.075 under the default bound, so their spare exposure ends sooner.
+Nights of 300,000 realistic users spend 0.196, for 0.197 before. Of 60 generated first jobs, 25 were refused both with and without the matrix.
+
 ## What failed
 
 - **Adding every crowd that a job cannot rule out to its cost.** With a night's exposure of 0.018, that refused 12 of 12 quiet nights under the default bound, at 6% for a miss of 0.08%.
@@ -57,3 +76,4 @@ So a usual night cannot rule out the crowd under the high bound. Under the defau
 This is a calculation for Gram matrices on random probes, and no proof about every possible release.
 
 A quiet night that has spare exposure and does not spend it is a choice of budget, and no limit. Its `unseen_cost` says what it leaves open.
+With R = 16, and nine rows that replace nine, 2 of 6 nights missed 3.9%. They reported under 0.9%, with an `unseen_cost` of 16%.
