@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from farspan.config import EXPOSURE_LIMIT
+from farspan.sim.chain import Chain
 
 UNDERSTATED = {
     "the check's noise topped the residuals": 380,
@@ -40,6 +41,7 @@ HIDDEN = {
     "strong items have no loading": 1130,
     "the crawlers' direction is too faint for a look": 2452,
     "a spare holds half of a wide item": 2069,
+    "the last component hardly tops the spares": 5118,
 }
 
 
@@ -47,6 +49,16 @@ HIDDEN = {
 def test_the_cost_covers_a_direction_that_the_components_residuals_hardly_show(run, name):
     verdict = run(HIDDEN[name])
     assert not {"error", "understated"} & set(verdict.faults), verdict
+
+
+@pytest.mark.usefixtures("run")
+def test_the_nights_of_a_dear_job_remember_the_items_that_it_lacks():
+    import fresh_jobs
+
+    (_, sites, k, how), chain = fresh_jobs.case(1130), Chain(30)
+    for _ in range(3):
+        verdict = fresh_jobs.judge(chain, sites, k, **how)
+        assert "understated" not in verdict.faults, verdict
 
 
 def assert_has_its_wide_items(verdict):

@@ -17,7 +17,7 @@ def exact(value, spectrum, weights):
 @pytest.mark.parametrize("value", [11.0, 13.5, 14.0, 30.0])
 def test_the_worst_case_is_the_most_that_any_such_spectrum_gains(value):
     outside = Outside(1000, LEVEL, 0, 0, np.zeros((0, 0)))
-    (worst,) = outside.at_worst(np.array([value]), np.ones(1), Top(LEVEL, 0, 1))
+    (worst,) = outside.at_worst(np.array([value]), np.ones(1), Top(LEVEL, LEVEL, 0, 1))
     assert worst == pytest.approx(exact(value, [LEVEL + REACH, LEVEL - REACH / 4], [0.2, 0.8]))
     rng, found = np.random.default_rng(0), []
     for _ in range(300):

@@ -26,15 +26,16 @@ class Top(NamedTuple):
     """What a frame shows of the upper end of the spectrum outside."""
 
     weakest: float  # the frame's least value
-    unsure: float  # by which an item outside may top that unnoticed
+    middle: float  # the spares' median value
+    unsure: float  # by which an item outside may top the weakest unnoticed
     residual: float  # a usual one's length, with no allowance for the check's noise
 
     def drowns(self, value: float) -> float:
-        """From 0 to 1: whether a component's value is within a residual of the weakest.
+        """From 0 to 1: whether a component's value is within half a residual of the spares'.
 
-        If it is clear of that, the passes have found it, and would have found a stronger one too.
+        If it is clear of them, the passes have found it, and would have found a stronger one too.
         """
-        return float(np.interp(value - self.weakest, [self.residual / 2, self.residual], [1, 0]))
+        return float(np.interp(value - self.middle, [self.residual / 4, self.residual / 2], [1, 0]))
 
 
 class Outside(NamedTuple):

@@ -221,7 +221,8 @@ def _cost(strips: Strips, found: Found, loss: _Loss, deviations: float) -> float
     weakest = np.r_[values, spares[spares > 0]].min()
     unsure = _UNSURE * float(np.square(strips.survey.value_bound * strips.scale))
     measured = np.minimum(squares, loss.squares.clip(0) * (1 + _BLUR))
-    top = Top(weakest, unsure, usual_of(np.sqrt(_MODEL_ERROR * measured)))
+    middle = float(np.median(np.r_[spares[spares > weakest], weakest]))
+    top = Top(weakest, middle, unsure, usual_of(np.sqrt(_MODEL_ERROR * measured)))
     captured = max(values.sum() - _length(found.deviations[: strips.k]), 0)
 
     def share(exact: Array, cut: float) -> float:
@@ -317,8 +318,11 @@ async def price(strips: Strips, probes: Probes, found: Found, probing: Probing) 
         return last
     is_first, rivals = not strips.job.layout.inherited, list(found.rivals)
     exposure = min(probing.usual, (0.999 * strips.outlet.most - strips.outlet.planned) / 2)
-    if exposure > 0 and (is_first or last.cost > MAX_PRIVACY_COST):
-        rivals.append(await wide.half_held(strips, probed, found.frame, found.outside, exposure))
+    is_dear = last.cost > MAX_PRIVACY_COST
+    if exposure > 0 and (is_first or is_dear):
+        most, is_sure = await wide.half_held(strips, probed, found.frame, found.outside, exposure)
+        if is_sure or is_dear:
+            rivals.append(np.array([most]))
     if exposure > 0 and is_first:
         rivals.append(await wide.untried(strips, found.frame, exposure))
     found = found._replace(rivals=rivals)

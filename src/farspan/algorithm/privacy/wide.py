@@ -144,16 +144,20 @@ async def crowds(strips: Strips, probes: Probes, frame: Frame, exposure: float) 
 
 async def half_held(
     strips: Strips, probed: Block, frame: Frame, outside: Outside, exposure: float
-) -> Array:
+) -> tuple[float, bool]:
     """About the most that a direction has, if the spares hold a part of it and the rest is outside.
 
     Each part may be too weak to show, while the whole tops a component. Their product is then a
     long residual of the spares, which this measures on the long rows without a cap. It points to
-    the part outside, whose value the probes' Gram matrix tells. `probed` is as by `Probes.outside`.
+    the part outside, whose value the probes' Gram matrix tells. Also returns whether that matrix
+    surely shows such a part. `probed` is as by `Probes.outside`.
     """
     k, longest, outlet = strips.k, strips.shape.longest, strips.outlet
     values = frame.values[k:]
     most = _PROBED_LENGTH * longest * longest / 2  # as the two parts of a row are orthogonal
+    doubt = math.sqrt(2 * np.square(outside.gram).mean())  # of the Gram matrix along any mix
+    if _SURE * doubt > FAINT * longest * longest:
+        return 0, False
 
     def unit(_: int, a: Array) -> Array:
         return np.asarray(a * reciprocal(bounded.row_lengths(a))[:, None])
@@ -169,15 +173,14 @@ async def half_held(
     residuals, noise, _ = await outlet.small("variance", sums, exposure)
     on_probes, lengths, on_spares = np.linalg.svd(residuals, full_matrices=False)
     along = on_probes[:, 0] @ outside.gram @ on_probes[:, 0]
-    doubt = math.sqrt(2 * np.square(outside.gram).mean())  # of the Gram matrix along any mix
     usual = max(float(np.quantile(lengths, 0.5, method="lower")), noise * math.sqrt(PROBES))
     chance = _CHANCE * usual * (1 + math.sqrt(len(values) / PROBES))
-    if lengths[0] < chance or _SURE * doubt > FAINT * longest * longest:
-        return np.zeros(0)
+    if lengths[0] < chance:
+        return 0, False
     signal = 1 - PROBES * np.square(noise / lengths[0])  # its share of the longest one's square
     rest = (max(along, 0) + _SURE * doubt) / signal
     rest = min(np.square(_PROBED_LENGTH) * rest, FAINT * longest * longest)
     residual = lengths[0] * math.sqrt(signal) + _SURE * noise
     gram = np.diag(np.r_[values, outside.level + rest])
     gram[-1, :-1] = _PROBED_LENGTH * residual * on_spares[0]
-    return np.asarray(np.linalg.eigvalsh(gram)[-1:])
+    return float(np.linalg.eigvalsh(gram)[-1]), bool(along > _SURE * doubt)
