@@ -24,6 +24,7 @@ from farspan.kernels.narrow import SLAB, Narrow, real_type
 from farspan.kernels.records import Records, record_bytes, room_for
 
 _AWAITED_STRIPS = 64
+_AWAITED_PER_TASK = 3
 _RANGES_IN_MEMORY = 2.5  # one is multiplied while the next one fills
 _RANGE_BYTES = 2**25  # of S; a smaller range hides little
 _RANGE_ENTRIES = 24  # of a row, for reading its scores again to cost little beside them
@@ -59,7 +60,9 @@ class Forward(NamedTuple):
             async def one(strip: int) -> Array:
                 return await site.compute(place, strip, await part(strip))
 
-            shifts.extend(await site.each(strips, one, _AWAITED_STRIPS))
+            # A strip's inputs take memory of their own if they come from the disk.
+            awaited = _AWAITED_PER_TASK * site.tasks if site.spills else _AWAITED_STRIPS
+            shifts.extend(await site.each(strips, one, min(awaited, _AWAITED_STRIPS)))
             return w
 
         def multiply(pairs: list[tuple[Arrays, Array]], strips: range, w: Records) -> None:

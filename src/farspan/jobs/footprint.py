@@ -36,7 +36,7 @@ class _Dense(NamedTuple):
     of_column: int
 
 
-_USUAL_DENSE = {False: _Dense(26, 20), True: _Dense(16, 14)}  # by whether the job is warm
+_USUAL_DENSE = {False: _Dense(26, 20), True: _Dense(16, 18)}  # by whether the job is warm
 _LONG_PRIVATE_DENSE = _Dense(26, 48)  # of a cold job whose many rounds cover all items
 _COMMON_PICKS = 100  # for each item, from which a private job's rounds do
 _LEAST_DENSE = _Dense(8, 4)
