@@ -14,6 +14,7 @@ from farspan.report.accuracy import check
 from farspan.rows.batch import Batch
 from farspan.specs import ModelSpec, SolverSettings, Weighting
 
+SCRATCH_FOLDERS = "scratch", "tiles"
 _numbers = itertools.count()
 
 
@@ -91,7 +92,9 @@ def damage_scratch(pid, folder):
             held = os.open(link, os.O_PATH)  # the node may close it, and give its number to another
             try:
                 target = os.readlink(own := f"/proc/self/fd/{held}")
-                is_scratch = "/scratch/" in target and target.startswith(str(folder))
+                is_scratch = Path(target).parent.name in SCRATCH_FOLDERS and target.startswith(
+                    str(folder)
+                )
                 if is_scratch and target not in seen and os.path.getsize(own) > 1000:
                     np.memmap(own, np.uint8)[1000:1001] ^= 1
                     seen.add(target)

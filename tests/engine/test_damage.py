@@ -47,7 +47,7 @@ def damage(tmp_path):
 
 
 def path_of(array):
-    return f"/proc/self/fd/{array._place[0].descriptor}"
+    return f"/proc/self/fd/{array.place.file.descriptor}"
 
 
 def test_a_damaged_value_is_not_handed_out_and_the_others_stay(scratch, damage, caplog):

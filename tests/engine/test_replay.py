@@ -14,7 +14,7 @@ from farspan.failpoints import Trap
 from farspan.sim.federation import Federation
 from farspan.sim.inprocess import fit
 from farspan.specs import SolverSettings
-from tests.engine.harness import Run, same_bits, split
+from tests.engine.harness import SCRATCH_FOLDERS, Run, same_bits, split
 from tests.support.waiting import until
 
 K, OLD_COLUMNS, COLUMNS = 2, 60_000, 80_000
@@ -107,7 +107,7 @@ def scratch_files(federation):
         for descriptor in Path(f"/proc/{node.pid}/fd").iterdir():
             with suppress(FileNotFoundError):
                 targets.append(os.readlink(descriptor))
-    return [target for target in targets if "/scratch/" in target]
+    return [target for target in targets if Path(target).parent.name in SCRATCH_FOLDERS]
 
 
 def test_these_rows_need_a_third_local_pass():

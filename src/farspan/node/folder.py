@@ -18,7 +18,7 @@ from farspan.errors import BadInput, Unavailable
 FORMAT_VERSION = 6
 LABEL_FILE, SPARE_LABEL_FILE = "node.json", "node.spare.json"
 RELABEL_S = 1.0
-OWN_FOLDERS = "sitelog", "rows", "versions", "audit", "messages", "scratch", "tap"
+OWN_FOLDERS = "sitelog", "rows", "versions", "audit", "messages", "scratch", "tiles", "tap"
 
 
 class _Versioned(Struct, frozen=True):

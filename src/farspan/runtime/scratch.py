@@ -1,18 +1,20 @@
 """A node's cache of job state: in memory up to a budget, and beyond that on disk.
 
-Everything here can be made again from batches and messages. So nothing is synced, a restarted node
-starts empty, and a value that its disk has damaged is simply no longer there.
+Everything here can be made again from batches and messages. So nothing is synced, and a value that
+its disk has damaged is simply no longer there. A restarted node has only what was persisted.
 """
 
 import asyncio
 import logging
 import math
+import os
 import shutil
 import sys
 import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple, TypeVar, TypeVarTuple
@@ -22,14 +24,17 @@ from farspan.dataflow.site import Arrays, Stored, Take, bytes_of, whole
 from farspan.disk import reserve_of
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
+from farspan.runtime.footer import read_footer, write_footer
 from farspan.runtime.memory import Memory
-from farspan.runtime.spill import SLICED_BLOCK_BYTES, WHOLE_BLOCK_BYTES, Damaged, DiskArray, Spill
+from farspan.runtime.spill import SLICED_BLOCK_BYTES, WHOLE_BLOCK_BYTES, Damaged, File, Spill
 
 Args = TypeVarTuple("Args")
 T = TypeVar("T")
 
+NO_JOB = ""
 SMALL_BYTES = 2**16  # an array of this size is always kept in memory
 _DISK_THREADS = 8
+_LOADED_SHARE = 0.5  # of the limit, up to which values come back from the disk to stay
 _REST_S = 20.0  # a node whose disk failed takes no work for this long
 _HABIT_S = 600.0  # a disk has failed if it damages a new file within this time of the last
 
@@ -44,21 +49,48 @@ class Key(NamedTuple):
     unit: int
 
 
+class _Written(NamedTuple):
+    """A value in a file."""
+
+    file: File
+    arrays: Stored
+    time_s: float
+
+    @property
+    def small_bytes(self) -> int:
+        return bytes_of([array for array in self.arrays if not _is_large(array)])
+
+
 @dataclass(eq=False)
 class _Item:
-    arrays: Stored
-    resident_bytes: int
-    written_s: float | None = None  # if it is on disk
+    """A value is in memory, on disk, or both."""
+
+    resident: Arrays | None
+    written: _Written | None
+    bulk: bool
+    dropped: bool = False
+
+    @property
+    def arrays(self) -> Stored:
+        if (resident := self.resident) is not None:
+            return resident
+        assert self.written
+        return self.written.arrays
+
+    @property
+    def memory_bytes(self) -> int:
+        return bytes_of(self.resident or ()) + (self.written.small_bytes if self.written else 0)
 
 
 class Scratch:
-    """Thread-safe. `get`, `store`, `spill`, `keep_like` and `release` may block on the disk.
+    """Thread-safe. Only `peek`, `hold`, `move`, `drop` and the sizes never wait for the disk.
 
     A *bulk* value, such as a shard's entries, is read once in a pass, and perhaps in slices. Dense
     values are used more often, so bulk ones leave the memory to them.
     """
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, lasting: Path | None = None, code: str = "") -> None:
+        """`lasting` is the folder of persisted values, which only the same `code` takes up."""
         shutil.rmtree(folder, ignore_errors=True)
         self.files = Spill(folder)
         self.damaged = 0  # values, so far
@@ -71,6 +103,25 @@ class Scratch:
         self._lock = threading.RLock()  # `make_room` drops values under it
         self._failure: tuple[float, str] | None = None
         self._damage_s = -math.inf  # when damage was first found, of late
+        self._lasting = lasting
+        self._code = code
+        self._persisting = threading.Lock()
+        self.found: dict[Key, bytes] = {}
+        """What earlier processes have persisted, with the labels. Drop all that is not wanted."""
+        for path in sorted(lasting.glob("*")) if lasting else ():
+            self._take_up(path)
+
+    def _take_up(self, path: Path) -> None:
+        try:
+            file = File(self.files, os.open(path, os.O_RDWR), path)
+            arrays, label = read_footer(file, self._code)
+        except (OSError, Damaged):
+            with suppress(OSError):
+                path.unlink()
+            self.files.release()
+            return
+        self.found[key := Key(NO_JOB, "found", len(self.found))] = label
+        self._add(key, _Item(None, _Written(file, arrays, -math.inf), bulk=True))
 
     async def on_thread(self, fn: Callable[[*Args], T], *args: *Args) -> T:
         """Run what may block. It holds up neither array work nor the node's durable writes."""
@@ -87,13 +138,27 @@ class Scratch:
             return None
         return self._read(item, take)
 
-    async def fetch(self, key: Key, take: Take = whole) -> Arrays | None:
-        """`get`, for the event loop. Dropping the value meanwhile does not stop it."""
+    async def fetch(self, key: Key, take: Take = whole, limit_bytes: int = 0) -> Arrays | None:
+        """`get`, for the event loop. Dropping the value meanwhile does not stop it.
+
+        If the limit leaves ample room, a bulk value stays in memory from then on.
+        """
         if (item := self._items.get(key)) is None:
             return None
+        if (resident := item.resident) is not None:
+            return take(resident)
+        room_bytes = _LOADED_SHARE * limit_bytes - self._resident_bytes
+        if item.bulk and bytes_of(item.arrays) <= room_bytes:
+            return await self.on_thread(self._load, item, take, limit_bytes)
+        return await self.on_thread(self._read, item, take)
+
+    def _load(self, item: _Item, take: Take, limit_bytes: int) -> Arrays | None:
+        if (arrays := self._read(item, whole)) is None:
+            return None
         with self._lock:
-            arrays, on_disk = item.arrays, item.written_s is not None
-        return await self.on_thread(self._read, item, take) if on_disk else take(arrays)
+            if self._resident_bytes + bytes_of(arrays) <= limit_bytes:
+                self._change(item, arrays, item.written)
+        return take(arrays)
 
     def _read(self, item: _Item, take: Take) -> Arrays | None:
         try:
@@ -104,7 +169,7 @@ class Scratch:
 
     def _note_damage(self, item: _Item, error: Damaged) -> None:
         """Raises if the disk keeps doing it, so that no value is made again without end."""
-        assert item.written_s is not None
+        assert item.written
         folder, now_s = self.files.folder, time.monotonic()
         with self._lock:
             keys = [key for key, other in self._items.items() if other is item]
@@ -114,7 +179,7 @@ class Scratch:
                 self._damage_s = now_s
                 advice = "the disk of %s has damaged a scratch file; check or replace it (%s)"
                 logger.error(advice, folder, error)
-        if item.written_s > self._damage_s:
+        if item.written.time_s > self._damage_s:
             self.rest(reason := f"the disk of {folder} keeps damaging scratch files; replace it")
             raise Unavailable(reason) from error
 
@@ -134,16 +199,36 @@ class Scratch:
             return self._hold(key, arrays, limit_bytes, bulk)
 
     def _hold(self, key: Key, arrays: Arrays, limit_bytes: int, bulk: bool) -> bool:
-        size_bytes, small = bytes_of(arrays), not any(map(_is_large, arrays))
         with self._lock:
-            if key not in self._items:
-                if not small and self._resident_bytes + size_bytes > limit_bytes:
-                    return False
-                self._items[key] = item = _Item(arrays, size_bytes)
-                self._resident_bytes += size_bytes
-                if bulk and not small:
-                    self._resident_bulk[item] = None
-            return True
+            fits = self._resident_bytes + bytes_of(arrays) <= limit_bytes
+            if key not in self._items and (fits or not any(map(_is_large, arrays))):
+                self._add(key, _Item(arrays, None, bulk))
+            return key in self._items
+
+    def _add(self, key: Key, item: _Item) -> None:
+        with self._lock:
+            if self._items.setdefault(key, item) is item:
+                self._count(item, 1)
+            elif item.written:
+                self.files.drop(item.written.file)
+
+    def _change(self, item: _Item, resident: Arrays | None, written: _Written | None) -> None:
+        """A file comes too late if the value has got another meanwhile, or has been dropped."""
+        with self._lock:
+            if not item.dropped:
+                self._count(item, -1)
+                item.written = item.written or written
+                item.resident = resident
+                self._count(item, 1)
+            if written and written is not item.written:
+                self.files.drop(written.file)
+
+    def _count(self, item: _Item, sign: int) -> None:
+        self._resident_bytes += sign * item.memory_bytes
+        if sign < 0:
+            self._resident_bulk.pop(item, None)
+        elif item.bulk and any(map(_is_large, item.resident or ())):
+            self._resident_bulk[item] = None
 
     def store(self, key: Key, arrays: Arrays, limit_bytes: int, bulk: bool = False) -> None:
         """Keep a value that `hold` has no room for."""
@@ -158,45 +243,66 @@ class Scratch:
             if not self._resident_bulk:
                 return False
             item, _ = self._resident_bulk.popitem()
-        moved = self._written(whole(item.arrays), bulk=True)
-        with self._lock:
-            if item.resident_bytes:  # or it has been dropped
-                self._resident_bytes += moved.resident_bytes - item.resident_bytes
-                vars(item).update(vars(moved))
+        self._change(item, None, item.written or self._spilled(whole(item.arrays), bulk=True))
         return True
 
     def spill(self, key: Key, arrays: Arrays, bulk: bool = False) -> None:
         """Keep a value on disk."""
-        item = self._written(arrays, bulk)
-        with self._lock:
-            if self._items.setdefault(key, item) is item:
-                self._resident_bytes += item.resident_bytes
+        self._add(key, _Item(None, self._spilled(arrays, bulk), bulk))
 
-    def _written(self, arrays: Arrays, bulk: bool) -> _Item:
-        large = list(filter(_is_large, arrays))
+    def _spilled(self, arrays: Arrays, bulk: bool) -> _Written:
         try:
             failpoint("engine.spill")
-            self._reserve.spare()
-            on_disk = self.files.write(large, SLICED_BLOCK_BYTES if bulk else WHOLE_BLOCK_BYTES)
+            return self._write(arrays, bulk)
         except OSError as error:
             self.rest(reason := f"cannot write job scratch: {error.strerror}")
             self.release()
             raise Unavailable(reason) from error
+
+    def _write(self, arrays: Arrays, bulk: bool) -> _Written:
+        self._reserve.spare()
+        file = self.files.create(named=bulk and self._lasting is not None)
+        block_bytes = SLICED_BLOCK_BYTES if bulk else WHOLE_BLOCK_BYTES
+        on_disk = self.files.write(list(filter(_is_large, arrays)), block_bytes, file)
         # A small array is copied, since it may be a view of a large one.
         stored: Stored = [on_disk.pop(0) if _is_large(a) else a.copy() for a in arrays]
-        return _Item(stored, bytes_of(arrays) - bytes_of(large), time.monotonic())
+        return _Written(file, stored, time.monotonic())
+
+    def persist(self, key: Key, label: bytes) -> bool:
+        """Have a bulk value outlast this process until it is dropped, if the disk takes it.
+
+        One that is on disk is not written again. A later process has its label in `found`.
+        """
+        assert self._lasting
+        with self._persisting, suppress(OSError):
+            if item := self._items.get(key):
+                assert item.bulk
+                if (resident := item.resident) is not None and not item.written:
+                    written = self._write(resident, bulk=True)
+                    with self._lock:
+                        self._change(item, item.resident, written)
+                if item.written and not item.dropped:
+                    write_footer(item.written.file, item.written.arrays, label, self._code)
+                    self.files.move(item.written.file, self._lasting)
+                    return True
+        self.release()
+        return False
 
     def resident_bytes(self, key: Key) -> int:
         """The size of a value if it is in memory, and else 0."""
         item = self._items.get(key)
-        return item.resident_bytes if item and item.written_s is None else 0
+        return bytes_of(item.resident or ()) if item else 0
+
+    def has_file(self, key: Key) -> bool:
+        """A value in memory may have one too."""
+        item = self._items.get(key)
+        return bool(item and item.written)
 
     def disk_bytes(self) -> int:
         """Of all values' files."""
         with self._lock:
-            return (
-                sum(bytes_of(item.arrays) for item in self._items.values()) - self._resident_bytes
-            )
+            items = self._items.values()
+            return sum(item.written.file.size_bytes for item in items if item.written)
 
     def move(self, key: Key, new: Key) -> bool:
         """Give a value another key, if it is here."""
@@ -213,12 +319,10 @@ class Scratch:
         """Forget values. Whoever still holds their arrays may go on using them."""
         with self._lock:
             for item in [self._items.pop(key) for key in keys if key in self._items]:
-                self._resident_bytes -= item.resident_bytes
-                item.resident_bytes = 0
-                self._resident_bulk.pop(item, None)
-                for array in item.arrays:
-                    if isinstance(array, DiskArray):
-                        self.files.note_dropped(array)
+                self._count(item, -1)
+                item.dropped = True
+                if item.written:
+                    self.files.drop(item.written.file)
 
     def drop_where(self, unwanted: Callable[[Key], bool]) -> None:
         """Forget every value whose key is unwanted."""
@@ -237,8 +341,9 @@ class Scratch:
             raise Unavailable(self._failure[1])
 
     def release(self) -> None:
-        """Give back the disk space of forgotten values."""
-        self.files.release()
+        """Give back the disk space of forgotten values. It waits for `persist`."""
+        with self._persisting:
+            self.files.release()
 
 
 def _is_large(array: Sliceable) -> bool:

@@ -3,7 +3,7 @@
 from collections.abc import Awaitable, Iterable
 from typing import TypeVar
 
-from farspan.dataflow.site import Arrays, Site, Stored, Take, whole
+from farspan.dataflow.site import Arrays, Site, Stored, Take, nothing, whole
 from farspan.runtime.memory import Memory
 from farspan.runtime.scratch import Key, Scratch
 
@@ -24,8 +24,12 @@ class ScratchSite(Site):
         return self._scratch.peek(self.key(name, unit))
 
     async def cached(self, name: str, unit: int, take: Take = whole) -> Arrays | None:
-        reading = self._scratch.fetch(self.key(name, unit), take)
-        return await (self._on_disk(reading) if self.disk_bytes(name, unit) else reading)
+        scratch, key = self._scratch, self.key(name, unit)
+        if not self.disk_bytes(name, unit):
+            return await scratch.fetch(key, take)
+        if take is nothing:
+            return []
+        return await self._on_disk(scratch.fetch(key, take, scratch.limit_bytes(self._memory)))
 
     async def keep(self, name: str, unit: int, arrays: Arrays, bulk: bool = False) -> Arrays:
         scratch = self._scratch

@@ -56,7 +56,8 @@ class Engine:
         self._device = device
         self._rows = rows
         self._versions = versions
-        self.scratch = Scratch(host.config.data_dir / "scratch")
+        folder = host.config.data_dir
+        self.scratch = Scratch(folder / "scratch", folder / "tiles", host.log.info.arithmetic)
         rows.store.caches.append(self._drop_erased)  # first, since it hands tiles to their cache
         self.tiles = TileCache(host, rows, self.scratch)
         host.log.table("scratch", _Retired, Any, _Retired(), lambda *_: None)

@@ -15,13 +15,14 @@ from collections import deque
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from farspan.arrays import Array
-from farspan.disk import reading_from
+from farspan.disk import reading_from, sync_path
+from farspan.errors import Unavailable
 from farspan.kernels.jit import aligned
 
 PAGE_BYTES = 2**12  # direct transfers start and end on a multiple of this
@@ -33,17 +34,22 @@ class Damaged(Exception):
     """A file did not give back what was written to it."""
 
 
-class _File:
-    """It has no name, and stays open for as long as an array or a reader refers to it."""
+class File:
+    """It stays open for as long as an array or a reader refers to it, even without a name."""
 
-    def __init__(self, spill: "Spill") -> None:
-        spill.folder.mkdir(parents=True, exist_ok=True)
-        with tempfile.TemporaryFile(dir=spill.folder) as file:
-            self.descriptor = os.dup(file.fileno())
+    def __init__(self, spill: "Spill", descriptor: int, path: Path | None) -> None:
         self.spill = spill
-        self.give_up = weakref.finalize(self, spill.unused.append, self.descriptor)
+        self.descriptor = descriptor
+        self.path = path
+        self.size_bytes = 0  # of its arrays
+        self.give_up = weakref.finalize(self, spill.unused.append, descriptor)
         with suppress(OSError):  # some file systems, such as an older tmpfs, have only the cache
-            fcntl.fcntl(self.descriptor, fcntl.F_SETFL, os.O_DIRECT)
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+
+    def end_with(self, pages: bytes) -> None:
+        """Replace whatever follows its arrays."""
+        _write(self, self.size_bytes, np.frombuffer(pages, np.uint8), WHOLE_BLOCK_BYTES)
+        os.ftruncate(self.descriptor, self.size_bytes + len(pages))
 
     def write(self, pages: Array, offset: int) -> None:
         done = 0
@@ -64,22 +70,23 @@ class _File:
         return pages
 
 
+class Place(NamedTuple):
+    """Where an array lies, and the checksum of each of its blocks."""
+
+    file: File
+    offset: int
+    block_bytes: int
+    checksums: Array
+
+
 class DiskArray:
     """An `arrays.Sliceable`. Taking a slice reads and checks it, and may raise `Damaged`.
 
     The checksums stay in memory, so a write that the disk lost or misplaced is found too.
     """
 
-    def __init__(
-        self,
-        file: _File,
-        offset: int,
-        block_bytes: int,
-        checksums: Array,
-        shape: tuple[int, ...],
-        dtype: np.dtype[Any],
-    ) -> None:
-        self._place = file, offset, block_bytes, checksums
+    def __init__(self, place: Place, shape: tuple[int, ...], dtype: np.dtype[Any]) -> None:
+        self.place = place
         self.shape = shape
         self.dtype = dtype
         self.nbytes = math.prod(shape) * dtype.itemsize
@@ -90,7 +97,7 @@ class DiskArray:
         return self.shape[0]
 
     def ravel(self) -> "DiskArray":
-        return DiskArray(*self._place, (math.prod(self.shape),), self.dtype)
+        return DiskArray(self.place, (math.prod(self.shape),), self.dtype)
 
     def __getitem__(self, rows: slice) -> Array:
         start, stop, step = rows.indices(len(self))
@@ -101,7 +108,7 @@ class DiskArray:
         if stop - start == len(self):
             data = self._all_blocks()[: self.nbytes]
         else:
-            block_bytes = self._place[2]
+            block_bytes = self.place.block_bytes
             first, skipped = divmod(start * row_bytes, block_bytes)
             blocks = self._blocks(first, -(-stop * row_bytes // block_bytes))
             data = blocks[skipped : skipped + (stop - start) * row_bytes]
@@ -111,13 +118,13 @@ class DiskArray:
         """Those who need the whole array at the same time share one copy."""
         with self._reading:
             if self._whole is None or (data := self._whole()) is None:
-                data = self._blocks(0, len(self._place[3]))
+                data = self._blocks(0, len(self.place.checksums))
                 self._whole = weakref.ref(data)
             return data
 
     def _blocks(self, first: int, stop: int) -> Array:
-        file, offset, block_bytes, checksums = self._place
-        low, high = first * block_bytes, min(stop * block_bytes, _paged(self.nbytes))
+        file, offset, block_bytes, checksums = self.place
+        low, high = first * block_bytes, min(stop * block_bytes, paged(self.nbytes))
         data = file.read(offset + low, high - low)
         if _checksums(data, block_bytes) != checksums[first:stop].tolist():
             raise Damaged("a checksum differs")
@@ -133,25 +140,46 @@ class Spill:
         self.written_bytes = self.read_bytes = 0  # so far
         self._buffer_bytes = 0
         self._freed = deque[int]()  # buffers' sizes; they come at any time, so without the lock
-        self._dropped = weakref.WeakSet[_File]()
+        self._dropped = weakref.WeakSet[File]()
+        self._to_remove = deque[File]()  # dropped, and perhaps still with a name
+        self._naming = threading.Lock()
         self._lock = threading.Lock()
 
-    def write(self, arrays: Sequence[Array], block_bytes: int) -> list[DiskArray]:
-        """Put non-empty arrays into one new file. Raises `OSError` if the disk fails."""
+    def create(self, named: bool) -> File:
+        """Only a file with a name can be moved elsewhere. Any other goes with the process."""
         self._close_unused()
-        file, offset, written = _File(self), 0, []
+        self.folder.mkdir(parents=True, exist_ok=True)
+        if named:
+            descriptor, path = tempfile.mkstemp(dir=self.folder)
+            return File(self, descriptor, Path(path))
+        with tempfile.TemporaryFile(dir=self.folder) as file:
+            return File(self, os.dup(file.fileno()), None)
+
+    def write(
+        self, arrays: Sequence[Array], block_bytes: int, file: File | None = None
+    ) -> list[DiskArray]:
+        """Put non-empty arrays into a new file. Raises `OSError` if the disk fails."""
+        file, written = file or self.create(named=False), []
         try:
             for array in arrays:
-                checksums = _write(file, offset, array, block_bytes)
-                place = file, offset, block_bytes, checksums
-                written.append(DiskArray(*place, array.shape, array.dtype))
-                offset += _paged(array.nbytes)
+                checksums = _write(file, file.size_bytes, array, block_bytes)
+                place = Place(file, file.size_bytes, block_bytes, checksums)
+                written.append(DiskArray(place, array.shape, array.dtype))
+                file.size_bytes += paged(array.nbytes)
         except OSError:
+            self.drop(file)
             file.give_up()  # the error's traceback must not keep a full disk full
             raise
         with self._lock:
-            self.written_bytes += offset
+            self.written_bytes += file.size_bytes
         return written
+
+    def move(self, file: File, folder: Path) -> None:
+        """Unless it has been removed."""
+        folder.mkdir(exist_ok=True)
+        with self._naming:
+            if file.path:
+                file.path = file.path.rename(folder / os.urandom(16).hex())
 
     def buffer(self, size_bytes: int) -> Array:
         """Whole pages to read into. They are in `buffer_bytes` until their last view has gone."""
@@ -174,30 +202,49 @@ class Spill:
                 self._buffer_bytes -= self._freed.popleft()
             return self._buffer_bytes
 
-    def note_dropped(self, array: DiskArray) -> None:
-        """Its file should close soon."""
-        self._dropped.add(array._place[0])
+    def drop(self, file: File) -> None:
+        """Have it removed by the next writer or `release`. This call does not block."""
+        self._dropped.add(file)
+        self._to_remove.append(file)
 
     def release(self) -> None:
-        """Give back the space of all files whose arrays are no longer in use."""
+        """Remove all dropped files, and give back the space of those that are no longer in use."""
+        self._close_unused()
         if self._dropped:
             gc.collect()  # an interrupted task's arrays are in a cycle with its traceback
-        self._close_unused()
+            self._close_unused()
 
     def _close_unused(self) -> None:
+        self._remove_dropped()
         with suppress(IndexError):  # another thread has taken the last
             while self.unused:
                 os.close(self.unused.popleft())
 
+    def _remove_dropped(self) -> None:
+        """A file that cannot be removed stays first in line, so no erasure is confirmed."""
+        with self._naming:
+            folders = set()
+            while self._to_remove:
+                if path := self._to_remove[0].path:
+                    try:
+                        path.unlink(missing_ok=True)
+                    except OSError as error:
+                        raise Unavailable(f"cannot remove {path}: {error.strerror}") from error
+                    folders.add(path.parent)
+                self._to_remove.popleft().path = None
+        for folder in folders - {self.folder}:  # a restart empties only its own
+            with suppress(FileNotFoundError):
+                sync_path(folder)
 
-def _write(file: _File, offset: int, array: Array, block_bytes: int) -> Array:
+
+def _write(file: File, offset: int, array: Array, block_bytes: int) -> Array:
     """Returns the checksums. The last page is filled with zeros."""
     data = np.ascontiguousarray(array).reshape(-1).view(np.uint8)
-    room = aligned(min(_paged(len(data)), WHOLE_BLOCK_BYTES), np.uint8, PAGE_BYTES)
+    room = aligned(min(paged(len(data)), WHOLE_BLOCK_BYTES), np.uint8, PAGE_BYTES)
     checksums = []
     for done in range(0, len(data), len(room)):
         part = data[done : done + len(room)]
-        pages = room[: _paged(len(part))]
+        pages = room[: paged(len(part))]
         pages[: len(part)], pages[len(part) :] = part, 0
         checksums += _checksums(pages, block_bytes)
         file.write(pages, offset + done)
@@ -209,5 +256,5 @@ def _checksums(pages: Array, block_bytes: int) -> list[int]:
     return [xxh3_64_intdigest(data[start : start + block_bytes]) for start in starts]
 
 
-def _paged(size_bytes: int) -> int:
+def paged(size_bytes: int) -> int:
     return -(-size_bytes // PAGE_BYTES) * PAGE_BYTES
