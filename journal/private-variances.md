@@ -147,6 +147,9 @@ That is not shown to be a limit: two sets of rows that differ in ten rows are up
 - **A variance cannot be much more exact than its largest row's share over mu.** Two sets of rows that differ by that row differ by its share, and the release must not tell them apart by more than mu deviations.
   In the campaign's rows that share is 0.24% at k = 16, and 1.5% if noise has drowned the components. A night with an exposure of 0.001 has a mu of 0.36 for all that it sends, so no design keeps it within 1%. 0.4.0 did, by sums without a bound, which gave large rows away.
 - **One mistyped cell can be most of a variance, and stay unseen.** In 30,000 measurements, one value of 600 for 3 makes 89% of a component's. The stated error is null there.
-- **A true error is at least the share of a row at the bound.** Take a set of rows, and the same with j more rows at the bound along a component. A release with some mu tells them apart by at most j times mu deviations.
-  An error that holds to 4.5 deviations, and is usually narrow for the first set, so needs j times mu to be over 4.5. No try has a mu over 4.5, so that one row stays in doubt. On the campaign's 9,000 rows that is 6% of the weakest variance, where 0.6.0 stated 1%.
+- **Under a limit on epsilon, a true error is at least the share of several rows at the bound.** Take a set of rows, and the same with j more rows at the bound along a component. A release with some mu tells them apart by at most j times mu deviations.
+  An error that holds to 4.5 deviations, and is usually narrow for the first set, so needs j times mu to be over 4.5.
   A whole night of 2 million rows under `epsilon = 13` has a mu of about 0.27. So 17 rows stay in doubt, and each is 1.2% of the weakest variance. No design states under 20% there, even with all of the night's exposure.
+
+At the default limit, the width is not shown to be a limit. No try has a mu over 4.5, which leaves one row in doubt: 6% of the weakest variance on the campaign's 9,000 rows.
+But that mu is our own choice, a whole night has 5.2, and the job states 12 to 21%.
