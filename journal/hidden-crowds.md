@@ -41,7 +41,10 @@ The final code was tried on 24 new secrets for each case, half of them on new ro
 | Default, while 15 leave | 0 | 1.3% | 3.6% |
 | Default, in a first job | 0 | 1.3% | 3.7% |
 
-Sixteen probes can still distort a crowd whose rows are only partly alike, which is the likely cause of that one.
+Sixteen probes distort a crowd whose rows are only partly alike. In 240 more such nights, one missed 11.6% and reported 5.4%, and its rows did so under other secrets too.
+The direction outside had 3.83, and the matrix allowed for 2.45. A margin on the components' residuals was the wrong place, and left 1.5 points uncovered.
+Now a crowd that stands out is taken to show as little as 0.26 of its shared part, which is three deviations for 16 probes. Those rows are then within the bound
+under 60 of 60 secrets, and so are 240 of 240 new sets. The table's reported costs are from before that margin.
 
 Quiet nights on these rows spend 0.18 instead of 0.09, and 0.12 instead of 0.075 under the default bound, so their spare exposure ends sooner.
 Nights of 300,000 realistic users spend 0.196, for 0.197 before. Of 60 generated first jobs, 25 were refused both with and without the matrix.

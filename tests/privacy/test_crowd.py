@@ -44,6 +44,17 @@ def test_long_rows_that_leave_do_not_hide_a_crowd(count):
     assert excess(sites, private(sites, K, with_unlike_rows(), row_bound=HIGH_BOUND)) <= 0
 
 
+@pytest.mark.parametrize("secret", [1119, 1163, 1198])
+def test_a_crowd_is_priced_although_the_probes_hide_most_of_what_it_shares(secret):
+    rng, rows = np.random.default_rng(1163), np.zeros((18, 300))
+    items = rng.permutation(300)
+    for row in rows:
+        row[np.r_[items[:42], rng.choice(items[42:], 18, replace=False)]] = 4
+    sites = [sp.vstack([x, rows[n::3]], "csr") for n, x in enumerate(beside_a_high_bound()[0])]
+    night = private(sites, K, with_unlike_rows(), row_bound=HIGH_BOUND, secret=secret)
+    assert excess(sites, night) <= 0
+
+
 @pytest.mark.parametrize("count", [6, 12])
 def test_a_first_job_prices_a_crowd(count):
     sites = with_rows([count] * count)

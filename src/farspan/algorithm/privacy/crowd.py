@@ -28,6 +28,7 @@ PROBES = 16  # the first of the lookout's
 QUIET = 0.03  # the most that a night without news spends of its spare exposure before its check
 FEWEST = 30  # rows, which any histogram may miss
 _SURE = 3  # deviations, by which chance may have lowered a crowd's eigenvalue
+_SHOWN = 0.26  # the share of a square that so few probes show, if chance has lowered it that far
 _CHANCE = 3.6  # blurs: the highest bound that a matrix without a crowd is likely to give
 _STANDING = 1.5  # times the farthest that chance has taken an eigenvalue the other way
 _SHARPER = 3  # times the first release's exposure, for a second one
@@ -148,11 +149,16 @@ class Room:
         # Unlike rows add about the same to each spare, and more to each probe.
         blocks = gram[k:m, k:m], gram[m:-1, m:-1]
         usual = [np.median(np.linalg.eigvalsh(each)) if each.size else 0 for each in blocks]
+        whole = float(np.trace(blocks[1]))
         gram = gram - np.diag(np.repeat([0, *usual, 0], [k, m - k, PROBES, 1]))
         hidden = min(Spectrum.of(gram[m:, m:], noise).most[0], self._blind)
         seen = Spectrum.of(gram[k:, k:], noise)
         crowds = seen.most[seen.standing]
         shares = np.square(seen.vectors[: m - k, seen.standing]).sum(axis=0)
+        # Each row keeps its length, so what the probes hide of a shared part goes to its own part.
+        shown = crowds * (1 - shares)
+        unshared = (whole - shown).clip(0)
+        crowds += shown * (1 - _SHOWN) * unshared * reciprocal(shown + _SHOWN * unshared)
         # Among the spares, the other rows have only what a crowd leaves of the ceiling.
         others = ceiling - crowds * shares
         crowds += shares * (others.clip(0, self._level) - self._level)
