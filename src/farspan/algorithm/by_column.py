@@ -9,7 +9,7 @@ import numpy as np
 from farspan.algorithm.lasting import Change, Kept, Lasting, changes_of
 from farspan.arrays import Array
 from farspan.dataflow.parts import Parts, on_every_node
-from farspan.dataflow.site import Arrays, Site, Take
+from farspan.dataflow.site import Arrays, Site, Stored, Take
 from farspan.kernels import patch, products
 from farspan.kernels.patch import Origin
 from farspan.kernels.runs import Crowded
@@ -128,6 +128,10 @@ class ByColumn:
         if self._lasting and (old := self._lasting.known("column", shard)):
             self._site.drop(self.name_of(old.strips), [shard])
             self._lasting.forget("column", shard)
+
+    def stored(self, strips: Sequence[int], shard: int) -> Stored:
+        """Those tiles as they lie, or nothing if they are not here."""
+        return self._site.peek(self.name_of(strips), shard) or ()
 
     def name_of(self, strips: Sequence[int]) -> str:
         return f"{self.name} {hashlib.sha256(np.array(strips, np.int64).data).hexdigest()}"

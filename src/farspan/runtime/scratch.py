@@ -83,7 +83,7 @@ class _Item:
 
 
 class Scratch:
-    """Thread-safe. Only `peek`, `hold`, `move`, `drop` and the sizes never wait for the disk.
+    """Thread-safe. Only `peek`, `hold`, `move`, `unload`, `drop` and the sizes never block.
 
     A *bulk* value, such as a shard's entries, is read once in a pass, and perhaps in slices. Dense
     values are used more often, so bulk ones leave the memory to them.
@@ -292,6 +292,13 @@ class Scratch:
         """The size of a value if it is in memory, and else 0."""
         item = self._items.get(key)
         return bytes_of(item.resident or ()) if item else 0
+
+    def unload(self, key: Key) -> bool:
+        """Have a value leave the memory, if it has a file."""
+        with self._lock:
+            if has_file := self.has_file(key):
+                self._change(self._items[key], None, None)
+            return has_file
 
     def has_file(self, key: Key) -> bool:
         """A value in memory may have one too."""
