@@ -27,7 +27,7 @@ from farspan.inputs.generate import Recipe, matrix
 from farspan.jobs import weights as weights_module
 from farspan.jobs.api import JobRequest
 from farspan.jobs.cost import CostModel
-from farspan.jobs.planning import CROWDED_ENTRY_BYTES, parts_of, place
+from farspan.jobs.planning import parts_of, place
 from farspan.jobs.protocol import Capacity, Link
 from farspan.node.arithmetic import peak_speed
 from farspan.rows.batch import Batch
@@ -38,6 +38,7 @@ from farspan.sitelog.api import Hardware
 from farspan.specs import SolverSettings
 
 RUNS_FILE = Path(__file__).with_name("runs.jsonl")
+CROWDED_ENTRY_BYTES = 2.4  # that a pass reads of ones at 1% fill, in its two products
 
 # For a thread of speed 1, from the kernels' benchmarks and the CPU time of whole jobs. Few runs
 # cannot tell twelve weights apart, so leaving one by a factor of e costs as much as a 10% error.

@@ -14,12 +14,14 @@ drop the pages of those nodes' files, as a short memory would. It touches no oth
 import json
 import mmap
 import os
+import re
 import subprocess
 import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from night import parse_options, run_nights
@@ -27,6 +29,7 @@ from real_night import report
 from real_night.meter import Meter
 
 from farspan import Client
+from farspan.errors import Unavailable
 from farspan.sim.federation import Federation
 
 MOST_MEMORY_SHARE = 0.2  # of a node's rows' bytes
@@ -64,6 +67,13 @@ class Node:
         self._process = Path(f"/proc/{federation.state(site, name).pid}")
         (self._process / "clear_refs").write_text("5")  # which resets the peak of its resident set
         self._read_before = self._field("io", "read_bytes")
+        self._metrics = partial(
+            federation.connect(site).request,
+            "GET",
+            "/metrics",
+            address=federation.address(site, name),
+        )
+        self._scratch_read_before = self._scratch_read_bytes()
         self.figures = {"rows": sum(_sizes(_files_in(self._folder / "rows")))}
 
     def evict(self):
@@ -83,10 +93,18 @@ class Node:
             }
             self.figures |= {name: max(now[name], self.figures.get(name, 0)) for name in now}
 
+    def finish(self):
+        with suppress(Unavailable):  # it has been killed
+            self.figures["read of scratch"] = self._scratch_read_bytes() - self._scratch_read_before
+        return self.figures
+
+    def _scratch_read_bytes(self):
+        return float(re.search(rb'scratch_bytes_total{how="read"} (.*)', self._metrics().body)[1])
+
     def _scratch_files(self):
         for link in (self._process / "fd").iterdir():
             with suppress(FileNotFoundError):
-                if os.readlink(link).startswith(f"{self._folder}/scratch/"):
+                if link.readlink().parent.name in ("scratch", "tiles"):
                     yield link
 
     def _field(self, file, name):
@@ -127,7 +145,7 @@ def cramped_meter(watched):
                 node.sample()
 
         def totals(self):
-            nodes = [node.figures for node in watched]
+            nodes = [node.finish() for node in watched]
             watched.clear()
             return super().totals() | {"nodes": nodes}
 

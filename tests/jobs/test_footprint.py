@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from farspan.cli.jobs import _prediction
 from farspan.dataflow.local import LocalSite
@@ -10,12 +11,14 @@ from farspan.errors import Refused
 from farspan.inputs.generate import Recipe, matrix
 from farspan.jobs.api import JobRequest
 from farspan.jobs.footprint import Size, footprint
+from farspan.jobs.planning import predict
 from farspan.jobs.protocol import Demand
 from farspan.runtime.memory import Room
 from farspan.sim import inprocess
 from farspan.sim.federation import Federation
 from farspan.specs import SolverSettings, Weighting
 from tests.engine.harness import Run, split, tastes
+from tests.jobs.test_planning import federation as capacities
 
 GIB, TB = 2**30, 10**12
 SHARE = Size(6_700_000, 536 * 10**9, value_bytes=0)  # one site's, of 40M x 8M at 1% fill
@@ -41,6 +44,16 @@ def test_entries_past_the_budget_go_to_disk_in_both_orders():
     )
     assert once.fits and not once.doubt and once.memory_bytes == 64 * GIB
     assert 2.4 < (twice.spill_bytes - once.spill_bytes) / (SHARE.entries / 3) < 1.2 * 2.4
+
+
+def test_a_plan_takes_the_longer_of_computing_and_reading():
+    def seconds(bytes_per_s):
+        need = replace(of_share([server(4 * TB)] * 3), disk_bytes_per_s=bytes_per_s)
+        sites = {site: replace(own, footprint=need) for site, own in capacities().items()}
+        return predict(JobRequest(model="m"), 200, 10**6, sites, 10**12).compute_seconds
+
+    assert seconds(1e15) == seconds(None)
+    assert seconds(1e7) == pytest.approx(10 * seconds(1e8), rel=0.01)
 
 
 def test_a_lack_is_named_and_its_cure_suffices():
@@ -113,6 +126,7 @@ def test_a_job_that_cannot_fit_is_refused_before_it_starts(tmp_path):
         ample = plan(TB)
         assert ample.fits and "a node will pass its `memory_bytes`" in _prediction(ample)
         need = ample.footprints[far]
+        assert need.spill_bytes and need.disk_bytes_per_s > 0
         short = plan(need.least_disk_bytes // 2)
         assert short.fits is False and short.footprints[home].fits
         assert f"It does not fit site {far}, and would be refused" in _prediction(short)

@@ -269,6 +269,7 @@ class Footprint(Struct, frozen=True, kw_only=True):
     disk_bytes: int  # those, the job's messages and the version
     least_disk_bytes: int
     free_disk_bytes: int
+    disk_bytes_per_s: float | None = None  # the site's slowest, if a dry run's job spills
 
     @property
     def fits(self) -> bool:

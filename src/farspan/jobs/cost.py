@@ -20,6 +20,7 @@ OTHER_PHASES = 3  # beside the pairs of an exchange and a consultation
 PRIVATE_CONSULTATIONS = 10  # the sizes, the histograms, the look for trends and the price
 CHECK_PASSES = 1  # the scores of a private job's probes and of its result
 OTHER_TRIPS = 3.5  # the directive, the moments, the variances and the commit
+OTHER_READS = 3  # or writes of all spilled bytes: to make them, and for the last check
 PATCHED = 0.25  # of laying out long rows: what patching the last job's tiles takes
 
 Shares: TypeAlias = Mapping[str, float]
@@ -105,7 +106,16 @@ class CostModel:
         return self._own_s[site] + share * self._owners_s
 
     def site_s(self, site: str, share: float) -> float:
-        return self._work_s(site, share) / (self._capacities[site].threads * self.speed[site])
+        """Reads overlap with the products, so the slower of the two counts."""
+        power = self._capacities[site].threads * self.speed[site]
+        return max(self._work_s(site, share) / power, self.disk_s(site))
+
+    def disk_s(self, site: str) -> float:
+        """Each product reads what has spilled, however narrow it is. Only a dry run knows that."""
+        need = self._capacities[site].footprint
+        if not need or not need.disk_bytes_per_s:
+            return 0.0
+        return (2 * self._exchanges + OTHER_READS) * need.spill_bytes / need.disk_bytes_per_s
 
     def link_s(self, a: str, b: str, share: float) -> float:
         """Residuals go to the owner and sums come back, so a link carries both ends' shares."""

@@ -4,6 +4,7 @@ import math
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from farspan.arrays import Array
 from farspan.errors import BadInput, Refused
@@ -14,7 +15,7 @@ from farspan.jobs.site import COARSENESS, FEWEST_SHOWN, SiteServices, coarse
 from farspan.kernels.values import shrink, size_bytes
 from farspan.rows.api import RowShard
 from farspan.runtime.memory import Room
-from farspan.runtime.rooms import rooms_of
+from farspan.runtime.rooms import rooms_of, slowest_disk_bytes_per_s
 from farspan.specs import Cut, ModelSpec, Weighting
 from farspan.weighting import weigh
 
@@ -48,7 +49,10 @@ async def measure(site: SiteServices, cut: Cut, job: Demand) -> Footprint | None
     """Of a job on that cut, if it started now. None if no node tells its room."""
     if not (rooms := await rooms_of(site.host)):
         return None
-    return _footprint(site, job, await _sampled_size(site, cut, job.weighting), rooms)
+    need = _footprint(site, job, await _sampled_size(site, cut, job.weighting), rooms)
+    if need.spill_bytes and need.fits:
+        return replace(need, disk_bytes_per_s=await slowest_disk_bytes_per_s(site.host))
+    return need
 
 
 async def admit(site: SiteServices, cut: Cut, job: Demand) -> None:
