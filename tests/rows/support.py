@@ -7,7 +7,7 @@ import numpy as np
 
 from farspan.rows.api import BUCKETS, LoadRequest
 from farspan.rows.batch import Batch
-from farspan.rows.segments import pages, segment
+from farspan.rows.segments import pages, segment, unpacking, versions
 from farspan.rows.segments.records import SLOTS
 from farspan.rows.segments.segment import FOREVER_US, Run, Runs, hash_keys
 from farspan.rows.service import RowService
@@ -161,9 +161,7 @@ def runs_of(batches, start=0, stop=SLOTS) -> Runs:
 
 
 def shard_at(runs, cutoff_us, columns):
-    parts = segment.rows_at(runs, cutoff_us)
-    segment.unpack(parts, shard := segment.shard_for(parts), 0, columns)
-    return shard
+    return unpacking.shard_of(versions.versions_at(runs, cutoff_us), columns)
 
 
 def shard_of(batches, columns=COLUMNS):

@@ -9,6 +9,7 @@ from farspan.rows.batch import Batch
 from farspan.rows.segments import pages, segment
 from farspan.rows.segments.records import SLOTS
 from farspan.sim.local_rows import LocalRows
+from tests.rows.support import shard_at
 
 COLUMNS = 12
 VALUES = {
@@ -39,9 +40,7 @@ def stored_shard(batches, index, count):
         slots = SLOTS * index // count, SLOTS * (index + 1) // count
         runs.append(segment.Run(begin, begin + length, *slots, 1))
         buffers.append(content.view(np.uint32))
-    parts = segment.rows_at(segment.Runs(buffers, runs), 1)
-    segment.unpack(parts, shard := segment.shard_for(parts), 0, COLUMNS)
-    return shard
+    return shard_at(segment.Runs(buffers, runs), 1, COLUMNS)
 
 
 @pytest.mark.parametrize("untidy", [False, True])

@@ -7,6 +7,8 @@ from farspan.rows.batch import Batch
 from farspan.rows.reading import stubs
 from farspan.rows.segments import pages, records, segment
 from farspan.rows.segments.records import SLOTS
+from farspan.rows.segments.unpacking import shard_of
+from farspan.rows.segments.versions import versions_at
 
 
 def compile_all() -> None:
@@ -16,8 +18,6 @@ def compile_all() -> None:
         batch = Batch.decode(Batch(["key"], [0, 1], [0], [value]).encode())
         words = segment.from_batch(batch).content.view(np.uint32)
         run = segment.Run(pages.head_words(1), len(words), 0, SLOTS, 1, day=1)
-        empty = segment.Run(0, 0, 0, SLOTS, 2, day=2)
-        parts = segment.rows_at(segment.Runs([words], [run, empty]), 1)
-        segment.unpack(parts, segment.shard_for(parts), 0, 1)
+    shard_of(versions_at(segment.Runs([words], [run]), 1), 1)
     stubs.stubs_of(words, run, np.zeros(2, np.uint64))
     records.count(frozen(words), run.begin, run.end)

@@ -11,9 +11,9 @@ from farspan.concurrency import wait_at_most
 from farspan.errors import Conflict, NotFound, NotReady, Refused, Unavailable
 from farspan.rows.legacy.upgrade import Returned, Upgrade
 from farspan.rows.reading.shards import Shards, overlapping, split, stored_bytes
-from farspan.rows.segments import segment
-from farspan.rows.segments.records import SLOTS, longs
+from farspan.rows.segments.records import SLOTS
 from farspan.rows.segments.segment import Runs
+from farspan.rows.segments.versions import versions_at
 from farspan.rows.state import FOREVER_US
 from farspan.rows.storage.store import Store
 from farspan.rows.table import erasures, losses, retention
@@ -99,8 +99,7 @@ class Upgrader:
         store, now, found = self._store, Cut(dataset, 0, FOREVER_US, 0), [marks[:0]]
 
         def search(runs: Runs) -> Marks:
-            hashes = np.concatenate([longs(*part) for part in segment.rows_at(runs, FOREVER_US)])
-            own = erasures.marks_of(hashes)
+            own = erasures.marks_of(versions_at(runs, FOREVER_US).hashes)
             return np.compress(marks.take(marks.searchsorted(own), mode="clip") == own, own)
 
         size_bytes = stored_bytes(store.state, store.state.ledger(dataset).segments, 0, SLOTS)

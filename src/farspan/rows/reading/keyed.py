@@ -1,6 +1,7 @@
 """Rows with their keys, for the site's own users. No erased key is among them, in any cut."""
 
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -14,13 +15,12 @@ from farspan.rows.expiry import day_of
 from farspan.rows.legacy.upgrade import bars_of
 from farspan.rows.reading import waiting
 from farspan.rows.reading.shards import Shards
-from farspan.rows.segments import segment
-from farspan.rows.segments.records import FLAGS, HEAD, KEY_BYTES, longs
-from farspan.rows.segments.segment import Runs, Slice
+from farspan.rows.segments.segment import hash_keys
+from farspan.rows.segments.versions import Versions, versions_at
 from farspan.rows.state import Bar, Ledger
 from farspan.rows.storage.store import Store
 from farspan.rows.table import erasures
-from farspan.rows.texts import Texts, offsets_of
+from farspan.rows.texts import Texts
 from farspan.specs import Cut
 
 
@@ -60,29 +60,24 @@ class Keyed:
 
     async def shard(self, cut: Cut, index: int, count: int) -> KeyedRows:
         """One of `count` ranges of key hashes, less the keys that were erased after the cut."""
-        return await self._keyed(self._shards, cut, await self._shards.slices(cut, index, count))
+        return await self._keyed(self._shards, cut, await self._shards.versions(cut, index, count))
 
     async def of_keys(self, cut: Cut, keys: Texts) -> KeyedRows:
         """The rows that a few keys have, at the cost of a page from each file for each."""
-        hashes, ledger = segment.hash_keys(keys), self._store.state.ledger(cut.dataset)
+        hashes, ledger = hash_keys(keys), self._store.state.ledger(cut.dataset)
         without = ledger.quarantined(cut.cutoff_us)
         slots = np.unique(hashes >> np.uint64(32)).tolist()
+        choose = partial(versions_at, cutoff_us=cut.cutoff_us, without=without, only=hashes)
+        part = await self._prompt.read(cut, slots[0], slots[-1] + 1, choose, slots)
+        return await self._keyed(self._prompt, cut, [part])
 
-        def fold(runs: Runs) -> list[Slice]:
-            return segment.rows_at(runs, cut.cutoff_us, without, hashes)
-
-        parts = await self._prompt.read(cut, slots[0], slots[-1] + 1, fold, slots)
-        return await self._keyed(self._prompt, cut, parts)
-
-    async def _keyed(self, shards: Shards, cut: Cut, parts: list[Slice]) -> KeyedRows:
+    async def _keyed(self, shards: Shards, cut: Cut, parts: list[Versions]) -> KeyedRows:
         store, ledger = self._store, self._store.state.ledger(cut.dataset)
         are_erased = erased_after(ledger, cut.cutoff_us)
 
-        def choose() -> tuple[Texts, list[Slice]]:
-            erased = are_erased(np.concatenate([longs(*part) for part in parts]))
-            own = np.split(erased, np.cumsum([len(part.starts) for part in parts])[:-1])
-            kept = [Slice(p.words, p.starts[~gone]) for p, gone in zip(parts, own, strict=True)]
-            return Texts.join([_keys(part) for part in kept]), kept
+        def choose() -> tuple[Texts, list[Versions]]:
+            kept = [part.where(~are_erased(part.hashes)) for part in parts]
+            return Texts.join([part.keys() for part in kept]), kept
 
         keys, kept = await shards.run(choose)
         if not ledger.has_waiting:
@@ -102,10 +97,3 @@ def erased_after(ledger: Ledger, time_us: int) -> Callable[[NDArray[np.uint64]],
 def _erasures(ledger: Ledger) -> list[Bar]:
     """Readers do not wait for the table's upgrade."""
     return [bar for bar in ledger.bars if not bar.from_day] or bars_of(ledger)
-
-
-def _keys(part: Slice) -> Texts:
-    lengths = (part.field(FLAGS) & KEY_BYTES).astype(np.int64)
-    offsets = offsets_of(lengths)
-    places = np.repeat(4 * (part.starts + HEAD) - offsets[:-1], lengths) + np.arange(offsets[-1])
-    return Texts(offsets, part.words.view(np.uint8)[places])

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence, Sized
 from contextlib import asynccontextmanager
 from functools import partial
-from itertools import accumulate, chain, pairwise
+from itertools import pairwise
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 import numpy as np
@@ -14,10 +14,11 @@ from farspan.concurrency import Wakeup, together
 from farspan.errors import BadInput, Unavailable
 from farspan.rows.api import Receipt, RowShard
 from farspan.rows.reading.stubs import READ_STUBS, Listing
-from farspan.rows.segments import segment
+from farspan.rows.segments import unpacking
 from farspan.rows.segments.pages import PAGE_BYTES
 from farspan.rows.segments.records import SLOTS
-from farspan.rows.segments.segment import Run, Runs, Slice
+from farspan.rows.segments.segment import Run, Runs
+from farspan.rows.segments.versions import Versions, versions_at
 from farspan.rows.state import FOREVER_US, Retirement, Segment, State
 from farspan.rows.storage.store import READ_PAGES, Pages, Range, Store
 from farspan.rows.table import retention
@@ -26,7 +27,6 @@ from farspan.transport.api import Method
 
 PART_BYTES = 32 * 2**20  # of stored rows; a part needs about three times that while it is built
 RANGE_BYTES = 2**17  # of each file, that a part should take for asking to cost less than reading
-SLICES_A_TASK = 64
 PARTS_IN_MEMORY_BUDGET = 16
 READ_ATTEMPTS = 8  # each after compaction or repair has moved files under the reader
 
@@ -74,12 +74,12 @@ class Shards:
 
     async def shard(self, cut: Cut, index: int, count: int, only: Only | None = None) -> RowShard:
         """Shard `index` of `count`, which is a power of two."""
-        return await self.unpacked(await self.slices(cut, index, count, only), cut.columns)
+        return await self.unpacked(await self.versions(cut, index, count, only), cut.columns)
 
-    async def slices(
+    async def versions(
         self, cut: Cut, index: int, count: int, only: Only | None = None
-    ) -> list[Slice]:
-        """The records of a shard's rows."""
+    ) -> list[Versions]:
+        """The records of a shard's rows, part by part."""
         store, (start, stop) = self._store, slots_of(index, count)
         if cut not in store.state.pins.values():
             await store.host.log.sync()
@@ -91,20 +91,25 @@ class Shards:
         slots, size_bytes = only.narrowed(size_bytes) if only else (None, size_bytes)
         hashes = only.key_hashes if only else None
 
-        def fold(runs: Runs) -> list[Slice]:
-            return segment.rows_at(runs, cut.cutoff_us, without, hashes)
+        def choose(runs: Runs) -> Versions:
+            return versions_at(runs, cut.cutoff_us, without, hashes)
 
         ranges = split(start, stop, size_bytes, self._part_bytes_for(files))
-        return list(chain(*await together(self.read(cut, *own, fold, slots) for own in ranges)))
+        return await together(self.read(cut, *own, choose, slots) for own in ranges)
 
-    async def unpacked(self, parts: list[Slice], columns: int) -> RowShard:
-        shard = await self.run(segment.shard_for, parts)
-        first_rows = list(accumulate((len(part.starts) for part in parts), initial=0))
-        await together(
-            self.run(segment.unpack, parts[at : at + SLICES_A_TASK], shard, first_rows[at], columns)
-            for at in range(0, len(parts), SLICES_A_TASK)
+    async def unpacked(
+        self, parts: list[Versions], columns: int, sizes: Sequence[int] = unpacking.FLOATS
+    ) -> RowShard:
+        """Their sums. It empties the list, to free the records before the values are joined."""
+        if len(parts) == 1:
+            return await self.run(unpacking.shard_of, parts.pop(), columns, sizes)
+        rows, (indices, rooms) = [part.rows for part in parts], unpacking.room_for(parts)
+        filled = await together(
+            self.run(unpacking.unpack, *each, columns, sizes)
+            for each in zip(parts, rooms, strict=True)
         )
-        return shard
+        parts.clear()
+        return await self.run(unpacking.joined, rows, indices, filled)
 
     async def listing(self, cut: Cut, index: int, count: int) -> Listing:
         """That of a shard, which takes `STUB_BYTES` a version."""
@@ -115,7 +120,8 @@ class Shards:
     async def key_of(self, dataset: str, key_hash: int) -> str | None:
         """The key behind a hash, unless that row is erased."""
         slot, now = key_hash >> 32, Cut(dataset, 0, FOREVER_US, 0)
-        return await self.read(now, slot, slot + 1, lambda runs: segment.key_of(runs, key_hash))
+        choose = partial(versions_at, cutoff_us=FOREVER_US, only=np.array([key_hash], np.uint64))
+        return next(iter((await self.read(now, slot, slot + 1, choose)).keys()), None)
 
     async def process(
         self,

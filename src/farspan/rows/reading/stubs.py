@@ -19,7 +19,6 @@ from farspan.errors import Unavailable
 from farspan.kernels.jit import kernel
 from farspan.rows.batch import WAITING
 from farspan.rows.segments import segment
-from farspan.rows.segments.fold import Floats
 from farspan.rows.segments.packing import MAX_COUNT, read_entries
 from farspan.rows.segments.planes import Numbers
 from farspan.rows.segments.records import (
@@ -37,6 +36,9 @@ from farspan.rows.segments.records import (
     write_entries,
 )
 from farspan.rows.segments.segment import Run, Runs
+from farspan.rows.segments.summing import Floats
+from farspan.rows.segments.unpacking import shard_of
+from farspan.rows.segments.versions import versions_at
 from farspan.rows.state import FOREVER_US, Segment
 from farspan.rows.storage.store import Pages, Range, Store
 from farspan.rows.timing import Timing
@@ -63,8 +65,7 @@ class Listing(NamedTuple):
     @staticmethod
     def of(runs: Runs, cut: Cut, without: list[int]) -> "Listing":
         """From runs of stubs."""
-        parts = segment.rows_at(runs, cut.cutoff_us, without)
-        segment.unpack(parts, rows := segment.shard_for(parts), 0, _FIELDS)
+        rows = shard_of(versions_at(runs, cut.cutoff_us, without), _FIELDS)
         high, low, waits = rows.values.astype(np.uint64).reshape(-1, _FIELDS).T
         width = np.uint64(mix(np.uint64(cut.columns))) * (waits % np.uint64(_WORD) > 0)
         identities = rows.key_hashes + (high << np.uint64(32)) + low + width

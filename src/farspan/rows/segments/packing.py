@@ -87,26 +87,6 @@ def _read_floats(stored: Words, flags: int, values: NDArray[Any]) -> None:
 
 
 @kernel
-def unpack(
-    words: Words, records: Offsets, indices: Numbers, values: NDArray[Any], width: int
-) -> bool:
-    """Fill a CSR matrix's entries, and say whether they are fit for the kernels."""
-    at, unfit = 0, False
-    for record in records:
-        count = int(np.int64(words[record + ENTRIES]))
-        columns, numbers = indices[at : at + count], values[at : at + count]
-        unfit |= not read_entries(words, record, columns, numbers)
-        later = columns[1:]
-        for i in range(len(later)):
-            unfit |= later[i] <= columns[i]
-        for i in range(len(numbers)):
-            unfit |= (numbers[i] == 0) | (not abs(numbers[i]) < np.inf)
-        unfit |= count > 0 and columns[count - 1] >= width
-        at += count
-    return not unfit
-
-
-@kernel
 def room_needed(words: Words, records: Offsets) -> tuple[int, int]:
     """For `gather`: a bound on the words that it writes, and the most entries that it packs."""
     size = longest = 0

@@ -14,7 +14,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from farspan.kernels.jit import kernel
+from farspan.kernels.jit import inlined, kernel
+from farspan.kernels.vectors import prefetch
 
 Words = NDArray[np.uint32]
 Offsets = NDArray[np.int64]
@@ -30,6 +31,10 @@ TIDY = 1 << 19  # columns strictly ascend, and no value is zero
 PACKED = 1 << 20
 ONES = 1 << 21  # packed, and every value is 1
 COUNTS = 1 << 22  # packed, and every value is a whole number from 1 to 2**24
+
+DAY_SHIFT = 40  # `scan` lists a record as its offset, with its day's number above that
+OFFSET = (1 << DAY_SHIFT) - 1
+AHEAD = 16  # records that are prefetched: hash order takes them from more files than a CPU follows
 
 _HIGH = np.uint64(32)
 
@@ -148,14 +153,16 @@ def write_rows(
 
 
 @kernel
-def scan(words: Words, runs: Offsets, cutoff_us: int, records: Offsets) -> int:
+def scan(
+    words: Words, runs: Offsets, cutoff_us: int, records: Offsets, slots: NDArray[np.uint64]
+) -> int:
     """List the records up to a cutoff. Return their number, or -1 if one is malformed.
 
-    Each row of `runs` is a `segment.Run`.
+    Each row of `runs` is a `segment.Run`. `slots` gets each record's slot, above its place.
     """
     found = 0
     for run in range(len(runs)):
-        at, end, first_slot, stop_slot, stamp, since_us, _ = runs[run]
+        at, end, first_slot, stop_slot, stamp, since_us, day = runs[run]
         while at < end:
             if not _is_whole(words, at, end):
                 return -1
@@ -163,10 +170,40 @@ def scan(words: Words, runs: Offsets, cutoff_us: int, records: Offsets) -> int:
                 set_long(words, at + STAMP, np.uint64(stamp))
             in_time = since_us <= stamp_of(words, at) <= cutoff_us
             if in_time and first_slot <= words[at + SLOT] < stop_slot:
-                records[found] = at
+                records[found] = at | day << DAY_SHIFT
+                slots[found] = np.uint64(words[at + SLOT]) << _HIGH | np.uint64(found)
                 found += 1
             at = end_of(words, at)
     return found
+
+
+@kernel
+def order_versions(words: Words, records: Offsets) -> None:
+    """Sort by hash, key and stamp. Records arrive by slot, and mostly sorted."""
+    for i in range(1, len(records)):
+        prefetch(words, records[min(i + AHEAD, len(records) - 1)] & OFFSET)
+        listed, at = records[i], i
+        while at > 0:
+            before, record = records[at - 1] & OFFSET, listed & OFFSET
+            order = compare_keys(words, before, record)
+            if order < 0 or (order == 0 and stamp_of(words, before) <= stamp_of(words, record)):
+                break
+            records[at] = records[at - 1]
+            at -= 1
+        records[at] = listed
+
+
+@inlined
+def compare_keys(words: Words, a: int, b: int) -> int:
+    """Zero for the same key. Else the order of their hashes, or a fixed one if those are equal."""
+    if get_long(words, a) != get_long(words, b):
+        return 1 if get_long(words, a) > get_long(words, b) else -1
+    difference = int(np.int64(words[a + FLAGS] & KEY_BYTES) - (words[b + FLAGS] & KEY_BYTES))
+    word = HEAD
+    while difference == 0 and a + word < entries_at(words, a):
+        difference = int(np.int64(words[a + word]) - np.int64(words[b + word]))
+        word += 1
+    return difference
 
 
 @kernel

@@ -2,7 +2,7 @@
 
 import hashlib
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -10,10 +10,10 @@ from numpy.typing import NDArray
 
 from farspan.errors import Unavailable
 from farspan.kernels.jit import frozen
-from farspan.rows.api import BUCKETS, RowShard
+from farspan.rows.api import BUCKETS
 from farspan.rows.batch import Batch
 from farspan.rows.segments import packing, pages, records
-from farspan.rows.segments.fold import Rules, check_room, fold, keep_days_apart, slices
+from farspan.rows.segments.fold import Rules, check_room, fold, slices
 from farspan.rows.segments.pages import Bytes
 from farspan.rows.segments.records import ENTRIES, FLAGS, HEAD, SLOT, Offsets, Words, longs
 from farspan.rows.state import BUCKET_SLOTS, FOREVER_US, Retirement
@@ -63,12 +63,6 @@ class Slice(NamedTuple):
     def field(self, offset: int) -> Words:
         return self.words[self.starts + offset]
 
-    def row_keys(self) -> list[str]:
-        sizes = zip(self.starts, self.field(FLAGS) & records.KEY_BYTES, strict=True)
-        return [
-            self.words[at + HEAD :].view(np.uint8)[:size].tobytes().decode() for at, size in sizes
-        ]
-
 
 def digest_of(content: Bytes | bytes) -> str:
     return hashlib.sha256(memoryview(content)).hexdigest()[:32]  # type: ignore[arg-type]
@@ -110,7 +104,9 @@ def from_batch(
         end = records.write_rows(
             words, written, hashes, keys, csr, frozen(ones), _OP_FLAGS[batch.op]
         )
-        parts += _gather(fold(words[:end], written, Rules(-1), spare_bytes), packs=version > 1)
+        records.order_versions(words, written)
+        folded = fold(words[:end], written, Rules(-1), spare_bytes)
+        parts += [gather(*each, packs=version > 1) for each in folded]
     return _build(parts, buckets[0] * BUCKET_SLOTS, buckets[1] * BUCKET_SLOTS, version)
 
 
@@ -127,8 +123,8 @@ def merge(
     """One segment of the versions stamped in these periods, folded as `Rules` describes."""
     words, found = scan(runs, FOREVER_US)
     found = found[stamped_in(words, found, periods)]
-    rules = Rules(horizon_us, np.array(sorted(fences), np.int64), False, erased_us, undo_us)
-    return _build(_gather(fold(words, found, rules)), start, stop, pages.VERSION)
+    rules = Rules(horizon_us, np.array(sorted(fences), np.int64), erased_us, undo_us)
+    return _build([gather(*each) for each in fold(words, found, rules)], start, stop, pages.VERSION)
 
 
 def stamped_in(
@@ -139,81 +135,39 @@ def stamped_in(
     return np.asarray(np.any(inside, axis=0))
 
 
-def rows_at(
-    runs: Runs, cutoff_us: int, without: Sequence[int] = (), only: NDArray[np.uint64] | None = None
-) -> list[Slice]:
-    """The rows as they were at the cutoff. `without` and `only` choose among their key hashes."""
-    words, found = scan(runs, cutoff_us)
-    if only is not None:
-        found = found[np.isin(longs(words, found), only)]
-    if without:
-        found = found[~np.isin(longs(words, found), np.array(without, np.uint64))]
-    if len({run.day for run in runs.runs} - {0}) > 1:
-        places = sorted((run.begin, run.day) for run in runs.runs if run.end > run.begin)
-        found = keep_days_apart(words, found, *np.array(places, np.int64).reshape(-1, 2).T)
-    return _gather(fold(words, found, Rules(FOREVER_US, rounded=True)))
-
-
-def shard_for(parts: Sequence[Slice]) -> RowShard:
-    """A shard of these rows, whose entries `unpack` has yet to fill in."""
-    hashes = np.concatenate([longs(*part) for part in parts])
-    lengths = np.concatenate([part.field(ENTRIES) for part in parts])
-    flags = np.concatenate([part.field(FLAGS) for part in parts])[lengths > 0]
-    indptr = offsets_of(lengths)
-    if np.all(flags & records.ONES):
-        values = np.broadcast_to(np.float32(1), indptr[-1])
-    else:
-        values = np.empty(indptr[-1], np.float64 if np.any(flags & records.WIDE) else np.float32)
-    return RowShard(hashes, indptr, np.empty(indptr[-1], np.int32), values)
-
-
-def unpack(parts: Sequence[Slice], shard: RowShard, first_row: int, columns: int) -> None:
-    """Fill in the entries of some consecutive parts of a shard."""
-    values = shard.values if shard.values.flags.writeable else np.empty(0, np.float32)
-    for words, starts in parts:
-        at = shard.indptr[first_row]
-        if not packing.unpack(
-            words, starts, shard.indices[at:].view(np.uint32), values[at:], columns
-        ):
-            raise Unavailable(f"a stored row is malformed, or has a column past {columns - 1}")
-        first_row += len(starts)
-
-
-def key_of(runs: Runs, key_hash: int) -> str | None:
-    """The key of the row that has this hash now, if there is one."""
-    for words, starts in rows_at(runs, FOREVER_US):
-        for key in Slice(words, starts[longs(words, starts) == np.uint64(key_hash)]).row_keys():
-            return key
-    return None
-
-
 def scan(runs: Runs, cutoff_us: int) -> tuple[Words, Offsets]:
-    """The runs' words, and their records up to the cutoff, in hash order."""
+    """The runs' words, and their records up to the cutoff, by hash, key and stamp."""
+    words, found, _ = scan_days(runs, cutoff_us)
+    return words, found & records.OFFSET
+
+
+def scan_days(runs: Runs, cutoff_us: int) -> tuple[Words, Offsets, int]:
+    """The same, with each record's day above its offset. Also the number of days."""
     table = np.array(sorted(runs.runs, key=lambda run: run.stamp_us), np.int64).reshape(-1, 7)
     end = sum(map(len, runs.buffers))
     begins, ends = table[:, 0], table[:, 1]
     if np.any((begins < 0) | (ends < begins) | (ends > end)) or np.sum(ends - begins) > end:
         raise Unavailable("a node sent pages that do not match their description")
+    days, table[:, -1] = np.unique(table[:, -1], return_inverse=True)
     words = np.concatenate([np.empty(0, np.uint32), *runs.buffers])
-    found = np.empty(end // HEAD, np.int64)
-    count = records.scan(words, table, cutoff_us, found)
+    found, slots = np.empty(end // HEAD, np.int64), np.empty(end // HEAD, np.uint64)
+    count = records.scan(words, table, cutoff_us, found, slots)
     if count < 0:
         raise Unavailable("a stored row runs past the end of its page")
-    found = found[:count]
+    slots[:count].sort()
+    found = found.take(slots[:count].astype(np.uint32))
     if periods := [(each.first_us, each.last_us) for each in runs.retired]:
-        erasing = words[found + FLAGS] & records.ERASE > 0
-        found = found[erasing | ~stamped_in(words, found, periods)]
-    return words, found[np.argsort(longs(words, found), kind="stable")]
+        at = found & records.OFFSET
+        found = found[(words[at + FLAGS] & records.ERASE > 0) | ~stamped_in(words, at, periods)]
+    records.order_versions(words, found)
+    return words, found, len(days)
 
 
-def _gather(folded: Iterable[tuple[Words, Offsets]], packs: bool = True) -> list[Slice]:
-    parts = []
-    for words, kept in folded:
-        size, longest = packing.room_needed(words, kept)
-        target, bounds = np.empty(size, np.uint32), np.empty(len(kept) + 1, np.int64)
-        packing.gather(words, kept, target, bounds, np.empty(longest, np.uint32), packs)
-        parts.append(Slice(target[: bounds[-1]].copy() if longest else target, bounds[:-1]))
-    return parts
+def gather(words: Words, kept: Offsets, packs: bool = True) -> Slice:
+    size, longest = packing.room_needed(words, kept)
+    target, bounds = np.empty(size, np.uint32), np.empty(len(kept) + 1, np.int64)
+    packing.gather(words, kept, target, bounds, np.empty(longest, np.uint32), packs)
+    return Slice(target[: bounds[-1]].copy() if longest else target, bounds[:-1])
 
 
 def _build(parts: Sequence[Slice], start: int, stop: int, version: int) -> Built:

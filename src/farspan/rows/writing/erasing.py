@@ -19,6 +19,7 @@ from farspan.rows.reading.shards import Shards, overlapping, split, stored_bytes
 from farspan.rows.segments import segment
 from farspan.rows.segments.records import SLOTS, longs
 from farspan.rows.segments.segment import Runs
+from farspan.rows.segments.versions import versions_at
 from farspan.rows.state import BUCKET_SLOTS, FOREVER_US, Bar, OpenLoad, Segment
 from farspan.rows.storage.store import Store
 from farspan.rows.table import erasures, retention
@@ -116,7 +117,7 @@ class Erasing:
         }
 
         def count(runs: Runs) -> int:
-            return sum(len(part.starts) for part in segment.rows_at(runs, FOREVER_US, only=hashes))
+            return len(versions_at(runs, FOREVER_US, only=hashes).rows)
 
         found, size_bytes = 0, stored_bytes(state, files, 0, SLOTS)
         for start, stop in split(0, SLOTS, size_bytes, self._shards.part_bytes):
