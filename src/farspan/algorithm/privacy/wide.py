@@ -181,6 +181,6 @@ async def half_held(
     rest = (max(along, 0) + _SURE * doubt) / signal
     rest = min(np.square(_PROBED_LENGTH) * rest, FAINT * longest * longest)
     residual = lengths[0] * math.sqrt(signal) + _SURE * noise
-    gram = np.diag(np.r_[values, outside.level + rest])
+    gram = np.diag(np.r_[values, max(outside.level, rest)])
     gram[-1, :-1] = _PROBED_LENGTH * residual * on_spares[0]
     return float(np.linalg.eigvalsh(gram)[-1]), bool(along > _SURE * doubt)
