@@ -111,17 +111,22 @@ The options were compared on the recorded releases of 200 to 360 jobs.
 | **An edge of at least two residuals,** as in a random matrix | 2270 rises from 0.74 to 1.4 of its miss at worst, and the ties from 0.35 to 0.81. The median of other jobs goes from 1.56 to 1.60. |
 | That, on residuals with the allowance for the check's noise | A night reported 0.97% for 0.23% |
 | Gauss-Radau for one component at 3.5 residuals, in every dear job | Mends 2120, but nights that missed 3.4% reported 6 to 9% |
-| **The same, only if the last component is within a residual of the weakest spare** | The median of 2120 rises from 0.86 to 1.17 |
+| The same, only if the last component is within a residual of the weakest spare | One draw of 2120, and the new seed 5118, stayed outside the bound |
+| **At 4 residuals, if it is within half a residual of the spares' median** | 14 draws of 2120 report 0.90 to 1.7 of their miss |
 | Bound an item without a loading by its mass times the largest value | 24 R² for a true 21 in 1130, but 59 for 15 in seed 266 |
-| **Measure the heaviest such items among the suspects** | 1130 rises from 0.36 to 0.87 at worst |
+| Measure the heaviest such items among the suspects | 1130 rises from 0.36 to 0.87 at worst |
 | Bound a crowd by the sum of the broad rows' squares | Useless: ordinary broad rows make up to 740 R² in cheap jobs, and the crawlers of 2452 make 17 |
-| **The direction of all items alike is always a suspect** | 2452 misses 3 to 11% in five draws of six, and reports more |
+| The direction of all items alike is always a suspect | The merge takes it in, so 2452 misses 3 to 11% in five draws of six. But that redraws all later noise of every job, which upset several tests of variances. |
+| **Measure both after the check, and only price them** | 1130 and 2452 report at least 1.08 of their miss. The merge's gain in accuracy is still to be had. |
+| Nights measure their own cost alone | Those of 1130 reported 5 to 9% for 11 to 13%: 17 of 18 were outside the bound |
+| **A night with a faint component keeps a dear parent's cost, less its gain** | None of 132 nights is outside. But an overstated cost stays too: 14% for 3% in one chain. Measuring instead would take a product with the rows each night. |
 | The spares' residuals without a cap, on all rows | False costs of 3% for 0.1% and of 32% for 1.1%, from ordinary residuals and the probes' blur |
 | **The same on the long rows, and only where the blur is small** | Reports 32% for 19% in the sixth draw of 2452, and 7.6% for 6.5% in 2069 |
 | **Two deviations on the gap between the last component and the first spare,** where there were 0.7 | A near tie that noise swaps reports 0.85 of its miss at worst, and 0.46 before |
 
-The Gauss-Radau rule is a true bound, given the mean, the variance and the upper end of the spectrum along a residual. That end is what no release shows: the 3.5 and the 1.5 are fitted.
+The Gauss-Radau rule is a true bound, given the mean, the variance and the upper end of the spectrum along a residual. That end is what no release shows: the 4 and the 1.5 are fitted.
 A job is *dear* by degrees, from a cost of 1% to one of 4%, so that caution never refuses a job under the default limit.
+Of the cheap jobs among seeds 5000 to 5119 and 6000 to 6119, 1 of 136 is refused, and it was before too. Only the second range had no say in the design.
 
 ## The tail of the check
 

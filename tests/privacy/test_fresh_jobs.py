@@ -61,13 +61,11 @@ def test_the_nights_of_a_dear_job_remember_the_items_that_it_lacks():
         assert "understated" not in verdict.faults, verdict
 
 
-def assert_has_its_wide_items(verdict):
+@pytest.mark.parametrize("seed", [701, 494])
+def test_items_whose_variance_lies_in_thirty_large_values_become_components(run, seed):
+    """The passes' caps hide them. Without them, these jobs miss 17% and 34%."""
+    verdict = run(seed)
     assert verdict.missed < 0.06 and "understated" not in verdict.faults, verdict
-
-
-def test_items_whose_variance_lies_in_thirty_large_values_become_components(run):
-    """The passes' caps hide them. Without them, this job misses 17%."""
-    assert_has_its_wide_items(run(701))
 
 
 @pytest.mark.parametrize("seed", [222, 455, 555])
