@@ -52,16 +52,32 @@ def _weigh(
 ) -> Array:
     values = _with_idf(_transformed(values, weighting), indices, idf)
     if weighting.row_norm != "none":
-        values = values / np.repeat(_divisors(indptr, values, weighting), np.diff(indptr))
+        squares = np.square(values, dtype=np.float64)
+        length = np.sqrt(np.bincount(row_of_each_entry(indptr), squares, len(indptr) - 1))
+        values = values / np.repeat(divisors(length, weighting), np.diff(indptr))
     return values
 
 
+def check_values(values: Array, weighting: Weighting) -> None:
+    """Raise BadInput if the weighting cannot take these."""
+    if weighting.values == "log1p" and values.min(initial=0) < 0:
+        raise BadInput("the log1p weighting needs values of 0 or more, but one is negative")
+
+
+def transformed(values: Array, weighting: Weighting) -> Array:
+    """Each value by itself, in float64: before IDF and the row norm."""
+    found = np.empty(len(values))
+    for start in range(0, len(values), _CHUNK_ENTRIES):
+        part = slice(start, start + _CHUNK_ENTRIES)
+        found[part] = _transformed(values[part], weighting)
+    return found
+
+
 def _transformed(values: Array, weighting: Weighting) -> Array:
+    check_values(values, weighting)
     if weighting.values == "binary":
         values = (values != 0).astype(np.float32)
     elif weighting.values == "log1p":
-        if values.min(initial=0) < 0:
-            raise BadInput("the log1p weighting needs values of 0 or more, but one is negative")
         counts = np.minimum(values, len(_LOG1P_OF_COUNTS) - 1).astype(np.intp)
         values = _LOG1P_OF_COUNTS[counts] if np.array_equal(counts, values) else _log1p(values)
     return values
@@ -71,10 +87,8 @@ def _with_idf(values: Array, indices: Array, idf: Array | None) -> Array:
     return values if idf is None else values * idf[indices].astype(np.float64)
 
 
-def _divisors(indptr: Array, values: Array, weighting: Weighting) -> Array:
-    """What the row norm divides each row by."""
-    squares = np.square(values, dtype=np.float64)
-    length = np.sqrt(np.bincount(row_of_each_entry(indptr), squares, len(indptr) - 1))
+def divisors(length: Array, weighting: Weighting) -> Array:
+    """What the row norm divides rows of these lengths by."""
     if weighting.row_norm == "clip":
         length = np.maximum(length / weighting.max_norm, 1)
     return np.where(length > 0, length, 1)

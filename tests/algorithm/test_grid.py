@@ -1,6 +1,6 @@
 """The grid of the backward product: its shape, its balance, and that no bit depends on it."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 
 import numpy as np
 import pytest
@@ -13,7 +13,7 @@ from tests.algorithm.test_crashes import endure
 STRIPS, ITEMS = 977, 8_000_000
 
 
-def planned(nodes, rows, loads, down=(), passes=5, turn=0, kept=None):
+def planned(nodes, rows, loads, down=(), passes=5, turn=0):
     members = [f"n{number:02}" for number in range(nodes)]
     up = [node for node in members if node not in down]
 
@@ -26,7 +26,7 @@ def planned(nodes, rows, loads, down=(), passes=5, turn=0, kept=None):
     counts = np.zeros(40, np.int64)
     counts[int(loads.sum() // ITEMS).bit_length()] = ITEMS
     shape = Shape(rows, loads, counts, loads.sum() > 0.002 * rows * ITEMS, passes * 254)
-    return plan(members, dealt(32 * nodes), dealt(STRIPS + turn)[turn:], shape, kept or {})
+    return plan(members, dealt(32 * nodes), dealt(STRIPS + turn)[turn:], shape)
 
 
 def even(rows, length):
@@ -59,18 +59,6 @@ def test_a_loss_moves_little_more_than_the_lost_nodes_strips():
     moved = sum(len(set(b) - set(a)) for a, b in zip(before.nodes, after.nodes, strict=True))
     assert not any("n03" in nodes for nodes in after.nodes)
     assert moved < 2 * sum("n03" in nodes for nodes in before.nodes)
-
-
-@pytest.mark.parametrize("nodes", [16, 24])
-def test_nodes_keep_their_strips_under_other_holders_and_another_gateway(nodes):
-    loads = even(667_000, 80_000)
-    before, kept = planned(nodes, 667_000, loads, ["n03"]), defaultdict(list)
-    for strip, own in enumerate(before.nodes):
-        for node in own:
-            kept[node].append(strip)
-    after = planned(nodes, 667_000, loads, ["n05"], turn=1, kept=kept)
-    moved = np.array(before.nodes) != np.array(after.nodes)
-    assert moved.mean() < 3 / nodes and not any("n05" in own for own in after.nodes)
 
 
 @pytest.mark.parametrize("groups", [1, 2, 3])

@@ -56,8 +56,8 @@ MISTAKES = {
     "shards-follow-the-stored-size": Mistake(
         "resumed",
         "algorithm/snapshot.py",
-        "count = shard_count(int(size[0]), int(size[1]), self._layout.columns)",
-        "count = guess << (self._source.size_bound[0] > size[0])",
+        "tiles = shards(count)[0]",
+        "tiles = shards(count := guess << (self._source.size_bound[0] > facts[0]))[0]",
     ),
     "a-late-site-brings-no-rows": Mistake(
         "complete",

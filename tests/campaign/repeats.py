@@ -33,7 +33,7 @@ from farspan.node.status_api import SiteStatus
 from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
 from farspan.specs import ModelSpec, SolverSettings
-from tests.algorithm.test_lasting import long_rows
+from tests.algorithm.long_rows import long_rows
 from tests.campaign.patience import HEAL_S, insist
 from tests.campaign.twin import AMPLE_EXPOSURE
 from tests.engine.harness import damage_scratch, same_bits, tastes

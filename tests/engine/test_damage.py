@@ -23,7 +23,7 @@ from farspan.sim import inprocess
 from farspan.sim.federation import Federation
 from farspan.sim.local_site import PlainSite
 from farspan.specs import SolverSettings, Weighting
-from tests.algorithm.test_lasting import long_rows
+from tests.algorithm.long_rows import long_rows
 from tests.engine.harness import Run, damage_scratch, same_bits, split, tastes
 from tests.engine.test_replay import a_worker, diffuse
 from tests.support.waiting import until

@@ -13,6 +13,7 @@ import numpy as np
 
 from farspan.algorithm.columns import Columns
 from farspan.algorithm.layout import Layout
+from farspan.algorithm.matrix import Matrix
 from farspan.arrays import Array
 from farspan.concurrency import both
 from farspan.dataflow.parts import Parts
@@ -34,14 +35,19 @@ Strip = Callable[[int], Awaitable[Callable[[], Narrow]]]
 
 
 class Forward(NamedTuple):
-    """X is `tiles` times `scale`, less the centre. `loads` are the `Grid`'s."""
+    """X is `matrix` times `scale`, less the centre. `loads` are the `Grid`'s."""
 
     site: Site
     layout: Layout
     columns: Columns
-    tiles: Parts
+    matrix: Matrix
     scale: float
     loads: Array
+
+    @property
+    def tiles(self) -> Parts:
+        """The matrix without its factors."""
+        return self.matrix.tiles
 
     async def fill(self, scores: Parts, width: int, dtype: Any, part: Strip) -> None:
         """Make this node's missing scores. If a disk damages one on the way, it stays missing."""
@@ -54,7 +60,9 @@ class Forward(NamedTuple):
             w = room_for(stop - first, width, dtype)
 
             def place(strip: int, make: Callable[[], Narrow]) -> Array:
-                w.put(layout.span(strip).start - first, own := make(), self.scale)
+                own, span, c = make(), layout.span(strip), self.matrix.item_factors
+                weighted = own if c is None else Narrow(own.values, own.scale * c[span])
+                w.put(span.start - first, weighted, self.scale)
                 return weighted_sum(*own, self.columns.centre(strip))
 
             async def one(strip: int) -> Array:
@@ -65,7 +73,12 @@ class Forward(NamedTuple):
             shifts.extend(await site.each(strips, one, min(awaited, _AWAITED_STRIPS)))
             return w
 
-        def multiply(pairs: list[tuple[Arrays, Array]], strips: range, w: Records) -> None:
+        def multiply(
+            pairs: list[tuple[Arrays, Array]],
+            factors: list[Array | None],
+            strips: range,
+            w: Records,
+        ) -> None:
             if not strips.start:
                 for _, z in pairs:
                     z.fill(0)
@@ -74,7 +87,9 @@ class Forward(NamedTuple):
             products.add_scores(wide, layout.span(strips.start).start, w, site.device)
             products.add_scores(cut, 0, w, site.device)
             if strips.stop == layout.strips:
-                for _, z in pairs:
+                for (_, z), r in zip(pairs, factors, strict=True):
+                    if r is not None:
+                        z *= r.astype(z.dtype)[:, None]
                     z -= np.sum(shifts, axis=0).astype(z.dtype)
 
         async def count_rows(shard: int) -> int:
@@ -94,7 +109,8 @@ class Forward(NamedTuple):
                 for shard in group:
                     if (z := await sums_before(strips.start, shard)) is not None:
                         pairs[shard] = await self._tiles(shard, strips), z
-                await site.compute(multiply, list(pairs.values()), strips, w)
+                factors = [await self.matrix.r(shard) for shard in pairs]
+                await site.compute(multiply, list(pairs.values()), factors, strips, w)
                 for shard, (_, z) in pairs.items():
                     if strips.stop == layout.strips:
                         await scores.put(shard, [z])

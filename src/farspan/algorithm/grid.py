@@ -9,8 +9,7 @@ All nodes must make the same plan, so it takes integers and basic arithmetic onl
 """
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
-from dataclasses import replace
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -19,7 +18,6 @@ from farspan.algorithm.columns import Columns
 from farspan.algorithm.layout import Layout
 from farspan.arrays import Array
 from farspan.kernels.runs import suits
-from farspan.specs import LONG_ROW
 
 _COLD_PASSES, _WARM_PASSES = 5, 2
 _SLACK = 1.05  # over its share of the entries, up to which a node keeps the strips that it holds
@@ -48,8 +46,6 @@ class Shape(NamedTuple):
         pooled = np.add.reduceat(np.left_shift(3, columns.count_bits, dtype=np.int64), firsts) >> 2
         loads = (pooled * (rows / columns.rows)).astype(np.int64)
         crowded = suits(rows // shards, layout.columns, int(loads.sum()) // shards)
-        if crowded and columns.entries >= LONG_ROW * columns.rows:  # cells last, so the grid must
-            layout = replace(layout, inherited=0)
         passes = _WARM_PASSES if layout.inherited else _COLD_PASSES
         return Shape(rows, loads, np.bincount(bits), crowded, passes * layout.width)
 
@@ -67,12 +63,8 @@ def plan(
     shard_holders: Sequence[str],
     strip_holders: Sequence[str],
     shape: Shape,
-    kept: Mapping[str, Sequence[int]] = {},
 ) -> Grid:
-    """Groups follow from all `members`, up or not, so that a loss moves little.
-
-    A node goes on with the strips that it has `kept`, whichever nodes hold them now.
-    """
+    """Groups follow from all `members`, up or not, so that a loss moves little."""
     count = min(range(len(members), 0, -1), key=lambda groups: _cost(groups, len(members), shape))
     groups = [members[first::count] for first in range(count)]
     places = {node: place for group in groups for place, node in enumerate(group)}
@@ -82,8 +74,6 @@ def plan(
         if own := [shard for shard, node in enumerate(shard_holders) if node in group]:
             shards |= dict.fromkeys(group, own)
             wanted = [group[places[holder] % len(group)] for holder in strip_holders]
-            keepers = {strip: node for node in group for strip in kept.get(node, ())}
-            wanted = [keepers.get(strip, node) for strip, node in enumerate(wanted)]
             columns.append(_balanced(wanted, loads, {n: weights[n] for n in group}))
     return Grid(shards, list(zip(*columns, strict=True)), loads)
 

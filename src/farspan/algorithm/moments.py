@@ -16,6 +16,7 @@ from farspan.dataflow.messages import Message
 from farspan.dataflow.site import Arrays, Stored
 from farspan.kernels.tally import (
     CARRY,
+    WORD_BITS,
     Tally,
     add_counts,
     add_powers,
@@ -74,14 +75,17 @@ def shard_part(
     return np.zeros_like(starts), items[:0].copy(), values[:0].copy(), whole
 
 
-def part_of_sums(sums: Array, band_width: int) -> Arrays:
-    """`shard_part`, from the counts of a shard of ones, or from the powers of small integers."""
-    if sums.ndim == 2:
-        starts = np.zeros(-(-len(sums) // band_width) + 1, np.int64)
-        return starts, np.empty(0, np.uint16), np.empty(0, np.int8), narrowest(sums)
-    carrying = np.flatnonzero(sums >= CARRY)
-    carries = carrying.repeat(sums[carrying] // CARRY)
-    return *by_band(carries, None, len(sums), band_width)[:2], _NO_VALUES, sums.astype(np.uint8)
+def tally_of_words(sums: Array, unit: float) -> Tally:
+    """From the sums of `add_words`, whose terms count units. The spreads cancel no digits."""
+    count, total, high, low = sums.T
+    mask, (mean, rest) = (1 << WORD_BITS) - 1, np.divmod(total, count.clip(1))
+    # The squares about that whole mean are the plain ones less mean * (total + rest).
+    upper, lower = (total + rest) >> WORD_BITS, (total + rest) & mask
+    product = mean * lower  # which may wrap, as it takes all 64 bits
+    low = low - (product & mask)
+    high = high - mean * upper - (product >> WORD_BITS & mask) + (low >> WORD_BITS)
+    spread = high * 2.0**WORD_BITS + (low & mask) - rest * (rest / count.clip(1))
+    return Tally(count, total * unit, spread.clip(0) * unit * unit)
 
 
 def band_of(band: int, span: slice, part: Stored) -> Arrays:
@@ -135,10 +139,10 @@ def site_tally(parts: Sequence[Arrays]) -> Tally:
         all_items, all_values, wholes = zip(*map(shards.get, sorted(shards)), strict=True)
         tallies.append(tally(np.concatenate(all_items), np.concatenate(all_values), len(count)))
         tallies += [Tally(*whole.T) for whole in wholes if len(whole)]
-    return _merge(tallies)
+    return merged(tallies)
 
 
-def _merge(parts: Sequence[Tally]) -> Tally:
+def merged(parts: Sequence[Tally]) -> Tally:
     """Add up tallies of the same columns, in the order given."""
     if len(parts) == 1:
         return parts[0]
@@ -179,7 +183,7 @@ def unpack_tally(message: Message, items: int) -> tuple[Array, Tally]:
 def pool(messages: Sequence[Message], items: int) -> tuple[Array, Tally]:
     """Every site's size, and their joint tally of one band."""
     sizes, tallies = zip(*(unpack_tally(message, items) for message in messages), strict=True)
-    return np.array(sizes), _merge(tallies)
+    return np.array(sizes), merged(tallies)
 
 
 def pack_mean(sizes: Array, joint: Tally, centre: bool) -> bytes:

@@ -5,11 +5,12 @@ from functools import partial
 import numpy as np
 
 from farspan.algorithm.columns import Columns
-from farspan.algorithm.job import Shard, Source
+from farspan.algorithm.job import Source
 from farspan.algorithm.layout import Layout
+from farspan.algorithm.matrix import Entries, Matrix
 from farspan.algorithm.publish import Components
 from farspan.algorithm.rows import Rows
-from farspan.algorithm.snapshot import Snapshot, centred
+from farspan.algorithm.snapshot import centred
 from farspan.arrays import Array, row_of_each_entry
 from farspan.codec.exact import pack
 from farspan.dataflow.blocks import Block, Deferred
@@ -27,7 +28,7 @@ def is_narrow(columns: Columns, layout: Layout) -> bool:
     return cheap or used <= layout.width
 
 
-async def solve(rows: Rows, snapshot: Snapshot, source: Source) -> Components:
+async def solve(rows: Rows, matrix: Matrix, source: Source) -> Components:
     """The top eigenvectors of the sum of the sites' scatter matrices."""
     site, layout, columns = rows.site, rows.layout, rows.columns
     used, k, holders = columns.used_count, layout.k, rows.shard_holders
@@ -35,8 +36,8 @@ async def solve(rows: Rows, snapshot: Snapshot, source: Source) -> Components:
     source.begin("scatter")
 
     async def term(shard: int) -> Deferred:
-        own = await snapshot.weighted(shard, len(holders))
-        return lambda: _scatter(own, rows)[below]
+        make = await matrix.entries(shard)
+        return lambda: _scatter(make(), rows)[below]
 
     async def send(_: int) -> bytes:
         return pack(await scatter())
@@ -61,7 +62,7 @@ async def solve(rows: Rows, snapshot: Snapshot, source: Source) -> Components:
     return Components(Block(k, part), values, quality)
 
 
-def _scatter(shard: Shard, rows: Rows) -> Array:
+def _scatter(shard: Entries, rows: Rows) -> Array:
     """A shard's centred scatter matrix over the used columns."""
     columns, used = rows.columns, np.flatnonzero(rows.columns.used)
     indptr, indices, values = centred(shard, columns)

@@ -9,12 +9,15 @@ import numpy as np
 from farspan.algorithm import moments
 from farspan.algorithm.columns import Columns, decode_band
 from farspan.algorithm.job import Job
+from farspan.algorithm.matrix import Matrix
+from farspan.algorithm.tallies import Tallies
 from farspan.arrays import Array
 from farspan.codec.exact import pack
 from farspan.dataflow.messages import Channel, Message, exchange, expect
-from farspan.dataflow.parts import Parts, on_every_node
+from farspan.dataflow.parts import Parts
 from farspan.dataflow.site import Arrays, Site
 from farspan.kernels.tally import Tally
+from farspan.specs import Weighting
 from farspan.weighting import inverse_frequency
 
 _AWAITED_BANDS = 64
@@ -29,7 +32,7 @@ class Pooled(NamedTuple):
 
 
 class Pooling:
-    """`tallies` are the shards', and `size` is the site's (rows, entries)."""
+    """`size` is the site's (rows, entries)."""
 
     def __init__(self, site: Site, job: Job) -> None:
         self._site = site
@@ -38,15 +41,17 @@ class Pooling:
         self._bands = job.split(site, job.layout.bands)
         expect(site, "fill" if job.model.weighting.idf else "moments", 0, self._bands)
 
-    async def moments(self, tallies: Parts, size: Array) -> Pooled:
+    async def moments(self, matrix: Matrix, size: Array) -> Pooled:
         """Every column's mean and spread."""
         layout = self._layout
         combine = partial(moments.pack_mean, centre=layout.settings.centre)
+        tallies = Tallies(matrix, self._job.model.weighting)
         own, means = self._pool(("moments", "mean"), tallies, size, combine)
         bands = await self._all_bands(means, partial(decode_band, layout=layout))
+        tallies.drop()
         return Pooled(await self._site.compute(Columns, bands, layout), own, means)
 
-    async def idf(self, tallies: Parts, size: Array) -> Array:
+    async def idf(self, raw: Matrix, size: Array) -> Array:
         """Every column's inverse frequency."""
 
         def combine(sizes: Array, joint: Tally) -> bytes:
@@ -55,8 +60,11 @@ class Pooling:
         def decode(message: Message) -> Arrays:
             return message.arrays(("f4", self._band_items(message.address.part)))
 
+        tallies = Tallies(raw.mapped("ones", np.ones_like), Weighting(values="binary"))
         _, answers = self._pool(("fill", "idf"), tallies, size, combine)
-        return np.concatenate([idf for (idf,) in await self._all_bands(answers, decode)])
+        bands = await self._all_bands(answers, decode)
+        tallies.drop()
+        return np.concatenate([idf for (idf,) in bands])
 
     def shares(self, pooled: Pooled) -> Parts:
         """The site's part of each item's entries, by strip."""
@@ -88,28 +96,21 @@ class Pooling:
     def _pool(
         self,
         kinds: tuple[str, str],
-        tallies: Parts,
+        tallies: Tallies,
         size: Array,
         combine: Callable[[Array, Tally], bytes],
     ) -> tuple[Channel, Channel]:
         """Have each band's owner `combine` the sites' sizes and their joint tally."""
-        site, layout = self._site, self._layout
-
-        async def on_this_node(band: int) -> Arrays:
-            span = layout.band(band)
-            parts = await tallies.local(lambda part: moments.band_of(band, span, part[1:]))
-            own = dict(zip(tallies.units, parts, strict=True))
-            return await site.compute(moments.band_part, own, span)
+        site = self._site
 
         async def send(band: int) -> bytes:
-            own = await site.compute(moments.site_tally, await by_node(band))
+            own = await tallies.of(band)
             return await site.compute(moments.pack_tally, own, size, kinds[0] == "fill")
 
         async def answer(band: int, messages: list[Message]) -> bytes:
             items = self._band_items(band)
             return await site.compute(lambda: combine(*moments.pool(messages, items)))
 
-        by_node = on_every_node(site, f"{kinds[0]} by node", on_this_node)
         return exchange(site, kinds, 0, self._bands, send, answer)
 
     def _band_items(self, band: int) -> int:

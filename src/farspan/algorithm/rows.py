@@ -11,6 +11,7 @@ from farspan.algorithm.columns import Columns
 from farspan.algorithm.forward import Forward
 from farspan.algorithm.grid import Grid, Shape, plan
 from farspan.algorithm.job import Job
+from farspan.algorithm.matrix import Matrix
 from farspan.algorithm.rounding import Precision
 from farspan.algorithm.transposed import Transposed
 from farspan.arrays import Array
@@ -51,7 +52,7 @@ class Product(NamedTuple):
 
 
 class Rows:
-    """X is `tiles` times `scale`, less the centre. `count` is the number of the site's rows."""
+    """X is `matrix` times `scale`, less the centre. `count` is the number of the site's rows."""
 
     def __init__(
         self,
@@ -60,11 +61,10 @@ class Rows:
         split: Split,
         columns: Columns,
         count: int,
-        tiles: Parts,
+        matrix: Matrix,
         scale: float,
         shares: Parts | None,
         grid: Grid,
-        by_column: ByColumn,
     ) -> None:
         self.site = site
         self.layout = layout = job.layout
@@ -74,14 +74,15 @@ class Rows:
         self.own_strips = [strip for strip, node in enumerate(split.holders) if node == site.node]
         self.columns = columns
         self.count = count
-        self.shard_holders = tiles.holders
+        self.shard_holders = matrix.raw.holders
         self.code = StripCode(columns.item_scale, layout.exact_type)
         self.float_type = np.float64 if layout.textbook else np.float32
-        self.tiles = tiles
+        self.matrix = matrix
+        self.tiles = matrix.tiles
         self.scale = scale
         self._shares = shares
-        self._forward = Forward(site, layout, columns, tiles, scale, grid.loads)
-        self._transposed = Transposed(site, by_column, grid, split.holders)
+        self._forward = Forward(site, layout, columns, matrix, scale, grid.loads)
+        self._transposed = Transposed(site, ByColumn(site, self.tiles), grid, split.holders)
 
     @classmethod
     async def of(
@@ -90,18 +91,15 @@ class Rows:
         job: Job,
         columns: Columns,
         count: int,
-        tiles: Parts,
+        matrix: Matrix,
         scale: float,
         shares: Parts | None,
-        by_column: ByColumn | None = None,
     ) -> "Rows":
         """The rows on the grid that suits them."""
-        split, shards = job.split(site, job.layout.strips), len(tiles.holders)
-        shape = await site.compute(Shape.of, columns, job.layout, count, shards)
-        by_column = by_column or ByColumn(site, tiles, None)
-        kept = await by_column.kept_strips()
-        grid = await site.compute(plan, site.members, tiles.holders, split.holders, shape, kept)
-        return cls(site, job, split, columns, count, tiles, scale, shares, grid, by_column)
+        split, holders = job.split(site, job.layout.strips), matrix.raw.holders
+        shape = await site.compute(Shape.of, columns, job.layout, count, len(holders))
+        grid = await site.compute(plan, site.members, holders, split.holders, shape)
+        return cls(site, job, split, columns, count, matrix, scale, shares, grid)
 
     async def shares(self, strip: int) -> Array:
         """The site's part of each item's entries, in an open job."""
@@ -240,14 +238,18 @@ class Rows:
         fineness = np.ldexp(1.0, [-term_bits, _HEADROOM_BITS - integer_bits])
 
         async def score_sum(shard: int) -> Deferred:
-            return partial(weighted_sum, *await operands(shard))
+            own, r = await operands(shard), await self.matrix.r(shard)
+            return partial(weighted_sum, *own, *([] if r is None else [1 / r]))
 
         def steps(strip: int, sizes: Array, scale: float = 1.0) -> Array:
             term, length = sizes[:, self.layout.span(strip)]
             return greater_of(term, fineness[0], length, fineness[1], scale)
 
         async def steps_of_tiles() -> Callable[[int], Array]:
-            return partial(steps, sizes=await self._sizes(), scale=self.scale)
+            own = partial(steps, sizes=await self._sizes(), scale=self.scale)
+            if (c := self.matrix.item_factors) is None:
+                return own
+            return lambda strip: own(strip) / c[self.layout.span(strip)]
 
         async def part(strip: int) -> Deferred:
             sums, sizes = await score_sums(), await self._sizes()
@@ -259,9 +261,21 @@ class Rows:
 
             return real
 
+        z = self._by_row(np.multiply, z)
         product, operands = self._integer_loadings(name, z, precision.dtype, steps_of_tiles)
         score_sums = total(self.site, f"sums of {name}", self.tiles.units, score_sum)
-        return Product(Block(z.width, part), product.scores)
+        return Product(Block(z.width, part), self._by_row(np.divide, product.scores))
+
+    def _by_row(self, operation: np.ufunc, z: Block) -> Block:
+        """Scores times their rows' factors, or over them."""
+
+        async def part(shard: int) -> Deferred:
+            make, r = await z.part(shard), await self.matrix.r(shard)
+            if r is None:
+                return make
+            return lambda: operation(own := make(), r.astype(own.dtype)[:, None])
+
+        return z._replace(part=part) if self.matrix.row_factors else z
 
     def exact_loadings(self, name: str, z: Block, step: float) -> Product:
         """X'Z / step in int64, without the centring, for integers Z and multiples X of `step`."""

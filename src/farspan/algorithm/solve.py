@@ -5,6 +5,7 @@ from dataclasses import replace
 from farspan.algorithm import loop, narrow, textbook
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.lasting import Lasting
+from farspan.algorithm.matrix import Matrix
 from farspan.algorithm.parent import is_sound
 from farspan.algorithm.privacy import solve as privacy
 from farspan.algorithm.privacy.snapshot import BoundedSnapshot
@@ -41,16 +42,16 @@ async def find(
         strips = await bounded.strips()
         rows, found = strips.rows, await privacy.solve(strips)
     else:
-        rows = await (snapshot := Snapshot(site, job, source, lasting)).load()
-        found = await _by_method(rows, snapshot, job, source)
+        rows, matrix = await (snapshot := Snapshot(site, job, source, lasting)).load()
+        found = await _by_method(rows, matrix, job, source)
     source.begin("publish")
     return rows, await verified(rows, job, source, found), snapshot.idf
 
 
-async def _by_method(rows: Rows, snapshot: Snapshot, job: Job, source: Source) -> Components:
+async def _by_method(rows: Rows, matrix: Matrix, job: Job, source: Source) -> Components:
     is_narrow = narrow.is_narrow(rows.columns, job.layout)
     rows.columns.check_range(_NARROW_OCTAVES if is_narrow else _WIDE_OCTAVES)
     if is_narrow:
-        return await narrow.solve(rows, snapshot, source)
+        return await narrow.solve(rows, matrix, source)
     refine = textbook.refine if job.layout.textbook else loop.refine
     return await refine(rows, source)

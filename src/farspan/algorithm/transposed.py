@@ -51,7 +51,6 @@ class Transposed:
     async def _cells(self) -> list[Cell]:
         site, cells = self.site, []
         needed = {strip for strip, nodes in enumerate(self.grid.nodes) if site.node in nodes}
-        self._by_column.keep_only(self.shards if needed else ())
         for number in count():
             if not needed:
                 break
@@ -59,7 +58,7 @@ class Transposed:
             known = known or await site.keep(self._name, number, [np.array(sorted(needed))])
             if not needed.isdisjoint(strips := known[0].tolist()):
                 needed.difference_update(strips)
-                tiles = partial(self._by_column, strips, not number)
+                tiles = partial(self._by_column, strips)
                 await site.each(
                     self.shards, partial(tiles, take=nothing), self._by_column.at_once()
                 )

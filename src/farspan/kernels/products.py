@@ -6,7 +6,8 @@ device, the threads or how shards are grouped. Calls are single-threaded and rel
 device may keep a copy of the arrays that it is given while they live, so they must not change.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -20,6 +21,7 @@ from farspan.kernels.values import shrink
 
 __all__ = [
     "Narrow",
+    "Piece",
     "Tiles",
     "add_loadings",
     "add_scores",
@@ -42,6 +44,37 @@ MAX_ROWS, MAX_STRIP_WIDTH = 1 << thin.ROW_BITS, 1 << thin.ITEM_BITS
 
 Tiles = Sequence[Array]
 """A shard's entries by row, for `scores`, or by column, for `loadings`. They may be read-only."""
+
+
+class Piece(NamedTuple):
+    """Some adjacent columns of all of a shard's rows, as CSR."""
+
+    first: int
+    columns: int
+    indptr: Array  # int64
+    indices: Array  # int32, counted from `first`
+    codes: Array  # uint16, or the floats themselves if the table is empty
+    table: Array  # float64, each code's value
+
+
+def pieces(tiles: Tiles) -> Iterator[Piece]:
+    """All of a shard's entries."""
+    yield Piece(0, columns_of(tiles), *entries(tiles), np.empty(0))
+
+
+def is_counts(tiles: Sequence[Sliceable]) -> bool:
+    """Whether they have a table of counts, which neither layout has so far."""
+    return False
+
+
+def mapped(tiles: Sequence[Sliceable], f: Callable[[Array], Array]) -> Tiles:
+    """The tiles of f(value), for a function of float64 arrays."""
+    indptr, indices, values = entries(own := [array[:] for array in tiles])
+    found = f((values if values.strides[0] else values[:1]).astype(np.float64))
+    with np.errstate(over="ignore"):
+        singles = found.astype(np.float32)
+    found = np.broadcast_to(singles if np.array_equal(singles, found) else found, len(indices))
+    return lay_out(indptr, indices, found, *own[0][1:3].tolist())
 
 
 def lay_out(indptr: Array, indices: Array, values: Array, columns: int, strip_width: int) -> Tiles:

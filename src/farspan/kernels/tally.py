@@ -5,9 +5,11 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.kernels.jit import Array, check_output, element, frozen, kernel
+from farspan.kernels.products import Piece
 from farspan.kernels.vectors import append, prefetch
 
 CARRY = 256
+WORD_BITS = 32
 
 
 class Tally(NamedTuple):
@@ -72,6 +74,61 @@ def add_powers(items: Array, values: Array, sums: Array) -> None:
     _check(items, values, len(sums))
     check_output("sums", sums, (len(sums), 3), np.dtype(np.int64))
     _add_powers(frozen(items, np.uint16), frozen(values, np.int8), sums)
+
+
+def add_sizes(piece: Piece, item_factors: Array, squares: Array, peaks: Array) -> None:
+    """Take a piece, times any float32 factors, into its rows' sums of squares and largest sizes."""
+    for name, array in ("squares", squares), ("peaks", peaks):
+        check_output(name, array[None], (1, len(piece.indptr) - 1), np.dtype(np.float64))
+    factors = frozen(item_factors[piece.first :][: piece.columns], np.float32)
+    _add_sizes(*map(frozen, piece[2:]), factors, squares, peaks)
+
+
+def add_words(piece: Piece, row_factors: Array, sums: Array) -> None:
+    """Add a piece of counts to its columns' int64 sums (columns, 4), exactly.
+
+    A term is a value times its row's factor, rounded to a whole word. The sums are the number of
+    terms, their total, and the totals of their squares' high and low words.
+    """
+    check_output("sums", sums, (piece.columns, 4), np.dtype(np.int64))
+    if len(row_factors) != len(piece.indptr) - 1:
+        raise ValueError(f"{len(row_factors)} factors came with {len(piece.indptr) - 1} rows")
+    _add_words(*map(frozen, piece[2:]), frozen(row_factors), sums.reshape(-1).view(np.uint64))
+
+
+@kernel
+def _add_sizes(
+    indptr: Array,
+    items: Array,
+    codes: Array,
+    table: Array,
+    factors: Array,
+    squares: Array,
+    peaks: Array,
+) -> None:
+    for row in range(len(squares)):
+        square, peak = squares[row], peaks[row]
+        for entry in range(indptr[row], indptr[row + 1]):
+            code = element(codes, entry)
+            value = element(table, code) if len(table) else np.float64(code)
+            if len(factors):
+                value *= element(factors, element(items, entry))
+            square, peak = square + value * value, max(peak, abs(value))
+        squares[row], peaks[row] = square, peak
+
+
+@kernel
+def _add_words(
+    indptr: Array, items: Array, codes: Array, table: Array, factors: Array, sums: Array
+) -> None:
+    for row, factor in enumerate(factors):
+        for entry in range(indptr[row], indptr[row + 1]):
+            term = np.uint64(np.int64(element(table, element(codes, entry)) * factor + 0.5))
+            square, at = term * term, 4 * np.int64(element(items, entry))
+            sums[np.uint64(at)] += np.uint64(1)
+            sums[np.uint64(at + 1)] += term
+            sums[np.uint64(at + 2)] += square >> np.uint64(WORD_BITS)
+            sums[np.uint64(at + 3)] += np.uint32(square)
 
 
 def _check(indices: Array, values: Array, columns: int) -> None:

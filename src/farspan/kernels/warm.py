@@ -12,14 +12,12 @@ from farspan.kernels import (
     gaussian,
     lengths,
     matmul,
-    patch,
     products,
     records,
     rows,
     short_matmul,
     tally,
 )
-from farspan.kernels.runs import Crowded
 from farspan.keystream import KEY_BYTES, Key
 
 _SIDE = 64
@@ -36,7 +34,6 @@ def all_tasks() -> list[Task]:
     return [
         *_DENSE,
         *_PASSES,
-        _patch,
         *layouts,
         *(partial(each, *kind) for kind in kinds for each in _PRODUCTS),
         *(partial(_loadings, crowded, "float64", m) for crowded in (True, False) for m in _WIDTHS),
@@ -75,16 +72,15 @@ def _tiles(crowded: bool, value: float) -> products.Tiles:
 
 def _lay_out(crowded: bool, value: float) -> None:
     products.transposed(tiles := _tiles(crowded, value))
+    for piece in products.pieces(tiles):
+        for own in (
+            piece,
+            piece if len(piece.table) else piece._replace(codes=piece.codes.astype("f8")),
+        ):
+            tally.add_sizes(own, np.empty(0), *np.zeros((2, _SIDE)))
+        if len(piece.table):
+            tally.add_words(piece, np.ones(_SIDE), np.zeros((_SIDE, 4), np.int64))
     rows.Renumbering(np.arange(1), _SIDE).rows(*products.entries(tiles))
-
-
-def _patch() -> None:
-    for value in _VALUES[:2]:
-        tiles, places = Crowded(*_tiles(True, value)), np.arange(_SIDE)
-        patch.column_sums(patch.by_row(tiles, places, patch.Fresh.none(), _SIDE, _SIDE))
-        patch.Fresh.none().by_column(tiles.shape)
-        origin = patch.Origin.of(Crowded(*products.transposed(tiles)), [0], places - 1, [0])
-        patch.by_column(np.r_[_SIDE - 1, tiles.shape[1:]], [origin])
 
 
 def _ones(dtype: str, m: int) -> products.Narrow:

@@ -50,7 +50,6 @@ class Attempts:
         join: Join,
         stragglers: Stragglers,
         turns: Turns,
-        last_shards: int,
     ) -> None:
         self._host = host
         self._rows = rows
@@ -59,7 +58,6 @@ class Attempts:
         self._join = join
         self._stragglers = stragglers
         self._turns = turns
-        self._last_shards = last_shards
         self._lags = Lags()
         self._slow: dict[str, Slowness] = {}  # as the present attempt was planned
 
@@ -117,7 +115,6 @@ class Attempts:
                 attempt=secrets.randbits(62),
                 leader=leader,
                 size_bound=self._rows.size_bound(self._order.cut),
-                last_shards=self._last_shards,
                 threads=threads,
                 pace=pace,
             )

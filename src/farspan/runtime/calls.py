@@ -19,7 +19,7 @@ class Assignment(Struct, frozen=True, kw_only=True):
     attempt: int
     leader: str
     size_bound: tuple[int, int]  # of the snapshot's rows and entries
-    last_shards: int = 0  # of the last job on the dataset, if the leader knows
+    likely_shards: int = 1  # in which the snapshot is read first
     threads: dict[str, int]  # of every member
     pace: dict[str, float]  # of those that take part, up to 1
 

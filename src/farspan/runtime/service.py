@@ -19,12 +19,11 @@ from farspan.kernels.device import Device
 from farspan.rows.service import RowService
 from farspan.runtime.attempts import Attempts, Result
 from farspan.runtime.calls import CALL, OPEN, Assignment, Call, Reply
-from farspan.runtime.lasting import NO_JOB, JobTiles, TileCache
 from farspan.runtime.memory import Shape, divide, divide_among, least_share
 from farspan.runtime.order import Order, Progress
 from farspan.runtime.pace import PaceWatch
 from farspan.runtime.rooms import serve_room
-from farspan.runtime.scratch import Key, Scratch
+from farspan.runtime.scratch import NO_JOB, Key, Scratch
 from farspan.runtime.secret import Secret
 from farspan.runtime.site import NodeSite
 from farspan.runtime.source import NodeSource
@@ -59,7 +58,6 @@ class Engine:
         folder = host.config.data_dir
         self.scratch = Scratch(folder / "scratch", folder / "tiles", host.log.info.arithmetic)
         rows.store.caches.append(self._drop_erased)  # first, since it hands tiles to their cache
-        self.tiles = TileCache(host, rows, self.scratch)
         host.log.table("scratch", _Retired, Any, _Retired(), lambda *_: None)
         self._secret = Secret(host)
         self._stragglers = Stragglers(host)
@@ -80,7 +78,6 @@ class Engine:
     ) -> Result:
         """Do this site's part of a job, through any failure of its nodes. Call it on the leader."""
         await self._secret.establish()
-        shards = self.tiles.shards.get(order.cut.dataset, 0)
         attempts = Attempts(
             self._host,
             self._rows,
@@ -89,7 +86,6 @@ class Engine:
             self._join,
             self._stragglers,
             self._turns,
-            shards,
         )
         rows, entries = self._rows.size_bound(order.cut)
         shard_bytes = BUILD_BYTES_PER_ENTRY * entries // shard_count(rows, entries, order.columns)
@@ -130,7 +126,6 @@ class Engine:
     def _close(self, jobs: Collection[str]) -> None:
         for job in jobs:
             self._sites.pop(job).close()
-            self.tiles.close(job)
 
     async def _clean_up(self) -> None:
         for _ in range(2):  # again, for what the jobs' last threads put there meanwhile
@@ -197,7 +192,6 @@ class Engine:
         if order.job in self._sites:
             self._sites[order.job].close()
         self._sites[order.job] = site
-        tiles = JobTiles(self.tiles, site)
 
         async def program() -> tuple[Solution, list[bytes]]:
             current.set(site.trace)
@@ -205,7 +199,7 @@ class Engine:
             self._working[site] = budget_bytes, shape
             self._share_memory()
             try:
-                return await site.run(first_of(solve(site, job, source, tiles), upkeep))
+                return await site.run(first_of(solve(site, job, source), upkeep))
             finally:
                 del self._working[site]
                 self._share_memory()

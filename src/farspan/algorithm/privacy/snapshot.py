@@ -6,9 +6,8 @@ from functools import partial
 
 import numpy as np
 
-from farspan.algorithm.by_column import ByColumn
 from farspan.algorithm.columns import Columns
-from farspan.algorithm.job import Shard
+from farspan.algorithm.matrix import Matrix
 from farspan.algorithm.privacy import bounded, items, rare
 from farspan.algorithm.privacy.bounded import Entries
 from farspan.algorithm.privacy.items import Items
@@ -16,14 +15,14 @@ from farspan.algorithm.privacy.release import Outlet
 from farspan.algorithm.privacy.sizes import RowSizes
 from farspan.algorithm.privacy.strips import Strips
 from farspan.algorithm.privacy.survey import Survey, longest, picked_bound, surveyed
-from farspan.algorithm.snapshot import PLAIN_OCTAVES, Bounding, Reading, Snapshot
+from farspan.algorithm.snapshot import Snapshot
 from farspan.arrays import Array
 from farspan.codec.exact import pack
 from farspan.dataflow.blocks import Block, Deferred, cached
 from farspan.dataflow.messages import note
-from farspan.dataflow.parts import total
+from farspan.dataflow.parts import Parts, total
+from farspan.dataflow.site import Arrays
 from farspan.errors import Refused
-from farspan.kernels import products
 from farspan.kernels.lengths import peaks, squared_lengths
 from farspan.kernels.rows import rewrite
 
@@ -35,9 +34,10 @@ _DWARFED = (
 Read = Callable[[int], Awaitable[Callable[[], Entries]]]
 
 
-def _bounded(row_bound: float, rows: Shard) -> Shard:
-    values = bounded.within(rows.indptr, rows.values, row_bound)
-    return rows._replace(values=bounded.on_grid(values, bounded.grid(row_bound)))
+def _bounded(row_bound: float, rows: Entries) -> Entries:
+    indptr, indices, values = rows
+    values = bounded.within(indptr, values, row_bound)
+    return indptr, indices, bounded.on_grid(values, bounded.grid(row_bound))
 
 
 def _centred(make: Callable[[], Entries], offsets: Array, factor: float) -> Entries:
@@ -52,16 +52,20 @@ def _measured(make: Callable[[], Entries]) -> Array:
     return np.column_stack([np.sqrt(squared_lengths(indptr, values)), peaks(indptr, values)])
 
 
-def _sizes(read: Reading, *measures: Callable[[RowSizes], Array]) -> Block:
+def _sizes(sizes: Parts, *measures: Callable[[RowSizes], Array]) -> Block:
     async def part(shard: int) -> Deferred:
-        own = RowSizes(*await read.sizes(shard))
+        own = RowSizes(*await sizes(shard))
         return lambda: np.column_stack([measure(own) for measure in measures])
 
     return Block(len(measures), part)
 
 
+def _shards(matrix: Matrix) -> tuple[list[str], int]:
+    return matrix.raw.holders, matrix.task_bytes
+
+
 class BoundedSnapshot(Snapshot):
-    """Call `strips` once. A night knows its bound beforehand, and so reads a shard once."""
+    """Call `strips` once."""
 
     async def strips(self) -> Strips:
         """Makes the job's first releases."""
@@ -70,44 +74,33 @@ class BoundedSnapshot(Snapshot):
             raise Refused(f"site {site.name} is private, but the job has no exposure to spend")
         parent = await source.parent_solution() if job.layout.inherited else None
         bound = job.model.row_bound or (parent.row_bound if parent else None)
-        weighted = not job.model.weighting.idf
-        read, size, count = await self._first(weighted, self._bounding(bound if weighted else None))
-        if count != len(read.tiles.holders):  # the digest follows the shards
-            read = self._again(read, count, weighted, read.bounding)
+        raw, size = await self._read()
         source.begin("moments")
-        outlet = await Outlet.open(site, job, source, size, await self._digest(read))
-        if not weighted:
-            self.idf = await self._idf(outlet, read)
-            read = self._again(read, count, True, self._bounding(bound))
+        matrix = raw if job.model.weighting.idf else self._weighted(raw)
+        sizes = self._row_sizes(matrix)
+        outlet = await Outlet.open(site, job, source, size, await self._digest(sizes))
+        if job.model.weighting.idf:
+            self.idf = await self._idf(outlet, raw, sizes)
+            sizes = self._row_sizes(matrix := self._weighted(raw))
 
-        shards, lengths = read.tiles.units, _sizes(read, lambda own: own.lengths)
-        both = _sizes(read, lambda own: own.lengths, lambda own: own.peaks)
+        shards, lengths = sizes.units, _sizes(sizes, lambda own: own.lengths)
+        both = _sizes(sizes, lambda own: own.lengths, lambda own: own.peaks)
         survey = bound and await surveyed(outlet, shards, both, bound)
         if not survey or (survey.outgrown and not job.model.row_bound):
             bound = await picked_bound(outlet, "lengths", shards, lengths)
             survey = await surveyed(outlet, shards, both, bound)
-            read = self._again(read, count, True, self._bounding(bound))
-        await self._note_bounded(read, lengths, survey.row_bound, int(size[0]))
+        await self._note_bounded(shards, lengths, survey.row_bound, int(size[0]))
 
         exponent = -math.frexp(survey.row_bound)[1]
-        plain = abs(exponent) <= PLAIN_OCTAVES
-
-        async def entries(shard: int) -> Callable[[], Entries]:
-            if plain:
-                return partial(products.entries, await read.tiles(shard))
-            rows = await self.weighted(shard, count)
-            return lambda: rows[1:]
-
-        await read.patch_all()
-        self._keep_only_long_rows(size)
-        survey, counted = await self._counted(outlet, survey, entries, self._shards(read))
-        support = await rare.support(outlet, job, survey, counted, self._ones(read))
+        ones = self._ones(raw)
+        matrix = matrix.rewritten("bounded", partial(_bounded, survey.row_bound), releases=False)
+        survey, counted = await self._counted(outlet, survey, matrix.entries, _shards(matrix))
+        support = await rare.support(outlet, job, survey, counted, ones)
+        raw.release(shards)
         counts = counted.mass / survey.usual_value
         known = outlet.site_rows, outlet.entries, exponent, counted.mean, counts, counted.full
         columns = await site.compute(Columns.estimated, job.layout, *known)
-        by_column = ByColumn(site, read.tiles, self._lasting)
-        by_column.start()
-        rows = await self._rows(columns, read, by_column, int(size[0]), None)
+        rows = await self._rows(columns, matrix, int(size[0]), None)
         return await site.compute(Strips, rows, job, source, outlet, survey, counted, support)
 
     async def _counted(
@@ -151,26 +144,27 @@ class BoundedSnapshot(Snapshot):
         counted.mean[full] = bounded.on_grid(counted.mean[full], bounded.grid(survey.row_bound))
         return about._replace(row_bound=bound, bounded_share=survey.bounded_share), counted
 
-    def _bounding(self, bound: float | None) -> Bounding:
-        if bound is None:
-            return Bounding("unbounded", None, 0)
-        whole = bound * (bounded.grid(bound) <= 1)  # small integers are then on the grid
-        return Bounding(f"within {bound}", partial(_bounded, bound), whole)
+    def _row_sizes(self, matrix: Matrix) -> Parts:
+        async def of_shard(shard: int) -> Arrays:
+            make = await matrix.entries(shard)
+            return await self._site.compute(lambda: RowSizes.of(*make()))
 
-    def _shards(self, read: Reading) -> tuple[list[str], int]:
-        return read.tiles.holders, self._task_bytes(len(read.tiles.holders))
+        name = f"row sizes of {matrix.name}"
+        return Parts(self._site, name, matrix.raw.holders, of_shard, matrix.task_bytes)
 
-    async def _digest(self, read: Reading) -> Array:
+    async def _digest(self, sizes: Parts) -> Array:
         async def term(shard: int) -> Deferred:
-            return partial(np.asarray, RowSizes(*await read.sizes(shard)).digest)
+            return partial(np.asarray, RowSizes(*await sizes(shard)).digest)
 
         async def make() -> bytes:
             return pack(await summed())
 
-        summed = total(self._site, "digest", read.tiles.units, term)
+        summed = total(self._site, "digest", sizes.units, term)
         return (await note(self._site, "digest", 0, make)).arrays(("f8", 16))[0]
 
-    async def _note_bounded(self, read: Reading, lengths: Block, bound: float, rows: int) -> None:
+    async def _note_bounded(
+        self, shards: list[int], lengths: Block, bound: float, rows: int
+    ) -> None:
         """Exact figures, for the site's own status alone."""
 
         def of_shard(make: Deferred) -> Array:
@@ -183,20 +177,16 @@ class BoundedSnapshot(Snapshot):
         async def make() -> bytes:
             return pack(await summed())
 
-        summed = total(self._site, "bounded", read.tiles.units, term)
+        summed = total(self._site, "bounded", shards, term)
         long, removed, whole = (await note(self._site, "bounded", 0, make)).arrays(("f8", 3))[0]
         await self._source.note_bounded(bound, rows, int(long), float(removed / (whole or 1)))
 
-    def _ones(self, read: Reading) -> items.Sums:
+    def _ones(self, raw: Matrix) -> items.Sums:
         """Of the rows with every value set to 1."""
+        ones = raw.mapped("ones", np.ones_like).entries
+        return partial(bounded.item_sums, self._site, self._layout, ones, _shards(raw))
 
-        async def ones(shard: int) -> Callable[[], Entries]:
-            _, indptr, indices, _ = await self._source.shard(shard, len(read.tiles.holders))
-            return lambda: (indptr, indices, np.broadcast_to(np.float32(1), len(indices)))
-
-        return partial(bounded.item_sums, self._site, self._layout, ones, self._shards(read))
-
-    async def _idf(self, outlet: Outlet, read: Reading) -> Array:
+    async def _idf(self, outlet: Outlet, raw: Matrix, sizes: Parts) -> Array:
         """From rows of ones, which have a bound of their own."""
         source, layout = self._source, self._layout
 
@@ -205,6 +195,6 @@ class BoundedSnapshot(Snapshot):
             found = [(await source.parent(layout.span(s))).idf for s in range(layout.strips)]
             return None if found[0] is None else np.concatenate([a for a in found if a is not None])
 
-        roots = _sizes(read, lambda own: np.sqrt(own.entries))
-        length = await picked_bound(outlet, "entries", read.tiles.units, roots)
-        return await items.idf(outlet, self._job, max(length, 1), self._ones(read), of_parent)
+        roots = _sizes(sizes, lambda own: np.sqrt(own.entries))
+        length = await picked_bound(outlet, "entries", sizes.units, roots)
+        return await items.idf(outlet, self._job, max(length, 1), self._ones(raw), of_parent)

@@ -1,0 +1,98 @@
+"""A site's own tally of each band of columns, which is the same wherever its shards are.
+
+Shards of counts are summed straight from their tiles, in integers, so a node keeps nothing for
+each. Of any other shard it keeps a `moments.shard_part`, and those are added in the shards' order.
+"""
+
+import math
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+
+from farspan.algorithm import moments
+from farspan.algorithm.matrix import Matrix
+from farspan.arrays import Array
+from farspan.codec.multiples import narrowest
+from farspan.dataflow.parts import Parts, on_every_node
+from farspan.dataflow.site import Arrays
+from farspan.kernels import products
+from farspan.kernels.tally import WORD_BITS, Tally, add_words
+from farspan.specs import Weighting
+from farspan.weighting import divisors, transformed
+
+_LARGEST_COUNT = 2**16 - 1
+
+
+class Tallies:
+    """`matrix` has that `weighting`."""
+
+    def __init__(self, matrix: Matrix, weighting: Weighting) -> None:
+        site, name = matrix.site, f"tallies of {matrix.name}"
+        self._site, self._layout, self._item_factors = site, matrix.layout, matrix.item_factors
+        self._matrix = replace(matrix, item_factors=None)
+        self._unit = _unit(weighting)
+        self._parts = Parts(site, name, matrix.raw.holders, self._part, matrix.task_bytes, True)
+        own = self._own_words if matrix.counts else self._own_parts
+        self._by_node = on_every_node(site, f"own {name}", own)
+
+    async def of(self, band: int) -> Tally:
+        """That of all the site's rows."""
+        return await self._site.compute(self._add_up, band, await self._by_node(band))
+
+    def drop(self) -> None:
+        """Free what is cached for them."""
+        self._parts.drop()
+
+    def _add_up(self, band: int, parts: list[Arrays]) -> Tally:
+        if self._matrix.counts:
+            own = moments.tally_of_words(np.array(parts, np.int64).sum(axis=0).T, self._unit)
+        else:
+            own = moments.site_tally(parts)
+        if self._item_factors is None:
+            return own
+        factors = self._item_factors[self._layout.band(band)].astype(np.float64)
+        return Tally(own.entries, own.total * factors, own.spread * factors * factors)
+
+    async def _part(self, shard: int) -> Arrays:
+        make, layout = await self._matrix.entries(shard), self._layout
+        return await self._site.compute(
+            lambda: moments.shard_part(*make(), layout.columns, layout.band_width)
+        )
+
+    async def _own_parts(self, band: int) -> Arrays:
+        span = self._layout.band(band)
+        parts = await self._parts.local(partial(moments.band_of, band, span))
+        own = dict(zip(self._parts.units, parts, strict=True))
+        return await self._site.compute(moments.band_part, own, span)
+
+    async def _own_words(self, band: int) -> Arrays:
+        site, matrix, span = self._site, self._matrix, self._layout.band(band)
+
+        def add(tiles: Arrays, factors: Array | None, sums: Array) -> None:
+            in_units = (
+                np.ones(products.rows_of(tiles)) if factors is None else factors
+            ) / self._unit
+            for piece in matrix.pieces(tiles):
+                add_words(piece, in_units, sums[piece.first :][: piece.columns])
+
+        async def of_some(first: int) -> Array:
+            sums = np.zeros((span.stop - span.start, 4), np.int64)
+            for shard in matrix.raw.units[first::groups]:
+                tiles = await matrix.raw.here(shard, partial(products.some_columns, span))
+                await site.compute(add, tiles, await matrix.r(shard), sums)
+            return sums
+
+        groups = max(1, min(len(matrix.raw.units), -(-2 * site.tasks // self._layout.bands)))
+        first, *others = await site.each(range(groups), of_some)
+        return await site.compute(lambda: list(map(narrowest, sum(others, first).T)))
+
+
+def _unit(weighting: Weighting) -> float:
+    """A power of two, in which every weighted count fits a word."""
+    if weighting.values != "log1p" and weighting.row_norm == "none":
+        return 1.0
+    largest = transformed(np.array([_LARGEST_COUNT], np.float64), weighting)
+    if weighting.row_norm != "none":
+        largest /= divisors(largest, weighting)
+    return math.ldexp(1.0, math.frexp(largest[0] * (1 + 2**-20))[1] - WORD_BITS)
