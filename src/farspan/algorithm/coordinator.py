@@ -1,6 +1,7 @@
 """The coordinator's step: find the best directions so far, and plan the next round or stop."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from farspan.algorithm import effort, ritz, rounding, stop
 from farspan.algorithm.columns import Columns
@@ -19,6 +20,7 @@ _FLOAT32_RANGE = 1e6  # of eigenvalues, beyond which Gram matrices need float64
 _SCORES_RANGE = 1e7  # and beyond which the scores need it too
 _CANCELLING_RANGE = 2e3  # beyond which they will need it once the strongest directions have stepped
 _CANCELLING_PER_LOSS = 3e4  # in a variance, before its Gram matrix needs float64 too
+_MIXABLE_RANGE = 1e4  # of variances and of their terms: a mix of float32 scores is right to 1e-4
 _PRECISE_BITS = 20  # more, in a mix
 _COMPONENT_BITS, _SPARE_BITS = 32, 16  # in the final mix
 _MOST_REWEIGHTING = 1.5  # or a few tiny items could take all of a message's bits
@@ -68,11 +70,14 @@ class Coordinator:
         self._scouting = np.arange(layout.width) >= layout.m  # for each column of the basis
         self._mix = np.zeros((0, layout.width))  # the last round's Ritz vectors
         self._told, self._known = np.zeros((2, 0, layout.width))
+        self._along_parent = np.zeros(0)
 
     def decide(self, scatter_rows: Array, overlap_rows: Array) -> Decision:
         layout = self._layout
         self._scatter = self._scatter.extended(scatter_rows)
         self._overlap = self._overlap.extended(overlap_rows)
+        if layout.inherited and not self._history:
+            self._along_parent = np.diag(self._scatter.basis)[: layout.k].copy()
         kept = self._span if len(scatter_rows) < len(self._scatter.basis) else Span()
         self._span = kept.extended(self._scatter.basis, self._overlap.basis, self._precise)
         values, mix = self._best()
@@ -96,7 +101,7 @@ class Coordinator:
         self._precise |= bool(values[0] > _CANCELLING_RANGE * values[layout.k - 1])
         self._precise |= layout.settings.rounds == len(history)  # no later round could make up
         if stops(len(self._history), unmet, layout, MOST_ROUNDS):
-            return final(now, mix[:, : layout.m], layout.k, missed, self._columns)
+            return self._final(now, mix, missed)
 
         wanted = np.flatnonzero(wanted) if wanted.any() else np.zeros(1, np.int64)
         moves = self._follow(now, mix)
@@ -129,7 +134,7 @@ class Coordinator:
     def checkpoint(self) -> list[bytes]:
         """All that later rounds need, right after a decision to restart."""
         flags = np.array([self._precise, self._exact])
-        own = flags, self._scouting, self._mix, self._told, self._known
+        own = flags, self._scouting, self._mix, self._told, self._known, self._along_parent
         parts = own, self._scatter, self._overlap, self._search.state(), *self._history
         return [pack(*arrays) for arrays in parts]
 
@@ -138,12 +143,21 @@ class Coordinator:
         parts = (unpack(part, MAX_UNPACKED_BYTES) for part in checkpoint)
         own, scatter, overlap, search, *history = parts
         other = type(self)(self._layout, self._columns, self._room)
-        flags, other._scouting, other._mix, other._told, other._known = own
+        flags, other._scouting, other._mix, other._told, other._known, other._along_parent = own
         other._precise, other._exact = flags.tolist()
         other._scatter, other._overlap = Gram(*scatter), Gram(*overlap)
         other._search.resume(*search)
         other._history = [Spectrum(*arrays) for arrays in history]
         return other
+
+    def _final(self, now: Spectrum, mix: Array, missed: float | None) -> Decision:
+        k, m = self._layout.k, self._layout.m
+        cancels = self._scatter.cancels(mix[:, :k], now.values[:k], _MIXABLE_RANGE).any()
+        return replace(
+            final(now, mix[:, :m], k, missed, self._columns),
+            mixable=bool(now.values[0] < _MIXABLE_RANGE * now.values[k - 1] and not cancels),
+            along_parent=self._along_parent.tolist(),
+        )
 
     def _best(self) -> tuple[Array, Array]:
         """The top m Ritz pairs, then the scouts'.

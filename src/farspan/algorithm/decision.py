@@ -7,8 +7,7 @@ from typing import NamedTuple, Protocol, runtime_checkable
 import numpy as np
 from msgspec import Struct, msgpack
 
-from farspan.algorithm.probes import plain_probes, random_directions
-from farspan.algorithm.ritz import PROBES, WEIGHTED_PROBES
+from farspan.algorithm.ritz import PROBES
 from farspan.algorithm.rows import Directions, Rows
 from farspan.arrays import Array
 from farspan.codec.exact import pack
@@ -49,6 +48,8 @@ class Decision(Struct, frozen=True, array_like=True, kw_only=True):
     exact: bool = False  # whether scores are, too. That begins with a restart.
     rung: int = 0  # of `rounding.LADDER`
     rough: bool = False  # as in `sums.coded.Request`
+    mixable: bool = False  # whether a final mix of the basis's scores is as good as a product
+    along_parent: list[float] = []  # in a final one: the squares of the parent's components' scores
 
 
 @lru_cache(4)  # a round asks for each several times, and sites may share a process
@@ -81,19 +82,16 @@ class Resumable(Protocol):
 
 
 class Consultations:
-    """A site's exchanges with the coordinator, one for each round."""
+    """A site's exchanges with the coordinator, one for each round. `probes` show lengths."""
 
-    def __init__(self, rows: Rows, decider: Decider) -> None:
+    def __init__(self, rows: Rows, decider: Decider, probes: Directions) -> None:
         self._rows = rows
         self._decider = decider
         self._asked: list[tuple[Channel, Callable[[Decider, list[Message]], Decision]]] = []
         self._measurers = rows.split
         if rows.layout.columns < _SHARED_OVERLAP_COLUMNS:
             self._measurers = rows.split._replace(owners=[rows.coordinator] * rows.layout.strips)
-        self._probes = [
-            plain_probes(rows),
-            random_directions(rows, "weighted probes", WEIGHTED_PROBES, key=3, weighted=True),
-        ]
+        self._probes = probes
 
     async def ask(
         self, old: Sequence[Directions], new: Sequence[Directions], precise: bool
@@ -102,7 +100,7 @@ class Consultations:
         rows, site, round = self._rows, self._rows.site, len(self._asked)
         height = sum(block.strips.width for block in new)
         shape = height, PROBES + sum(block.strips.width for block in old) + height
-        old = [*self._probes, *old]
+        old = [self._probes, *old]
 
         async def overlap_term(strip: int) -> Deferred:
             parts = await parts_of([block.strips for block in [*old, *new]], strip)

@@ -5,7 +5,6 @@ from functools import partial
 
 import numpy as np
 
-from farspan.algorithm.probes import random_directions
 from farspan.algorithm.rounding import COARSE, EXACT
 from farspan.algorithm.rows import Product, Rows
 from farspan.arrays import Array, reciprocal
@@ -53,14 +52,13 @@ def principal_axes(gram: Array, count: int) -> tuple[Array, Array]:
     return values, axes * reciprocal(values)
 
 
-async def local_svd(rows: Rows, rank: int, known: list[Block]) -> tuple[Block, list[Block]]:
-    """Shifted subspace iteration on the site's own rows, outside the `known` scores.
+async def local_svd(rows: Rows, z: Block, known: list[Block]) -> tuple[Block, list[Block]]:
+    """Shifted subspace iteration on the site's own rows, from random scores, outside `known`.
 
     Returns X'Z for orthonormal Z, a rotation of the right singular vectors times their values.
     Also what can be dropped once that has been sent.
     """
     last = local_passes(rows) - 1
-    z = random_directions(rows, "local start", rank, key=0).scores
     known_axes = {precise: _whitened(rows, known, precise) for precise in (False, True)}
     spent: list[Block] = []
     for number in range(last + 1):

@@ -48,7 +48,8 @@ async def refine(rows: Rows, source: Source) -> Components:
     """Run rounds until the coordinator finds the accuracy contract met."""
     first = await start.begin(rows, source)
     state = State(first.basis, precise_from_the_start(rows.layout), spent=[*first.drop])
-    coordinator = Consultations(rows, Coordinator(first.layout, rows.columns, first.room))
+    decider = Coordinator(first.layout, rows.columns, first.room)
+    coordinator = Consultations(rows, decider, first.probes.lengths)
     sums = CodedSum(rows.site, rows.split, rows.code, rows.shares)
     expect(rows.site, "residual", 0, rows.split)
     for round in count():
@@ -64,7 +65,7 @@ async def refine(rows: Rows, source: Source) -> Components:
         if decision.restart:
             _restart(rows, sums, round, state, decision)
         _step(rows, sums, round, state, decision)
-    return Components.of(state.basis, decision, state.captured)
+    return Components.of(state.basis, decision, state.captured, first.probes.fixed)
 
 
 def _step(rows: Rows, sums: CodedSum, round: int, state: State, decision: Decision) -> None:

@@ -51,18 +51,35 @@ class Components(NamedTuple):
     lookout: Lookout | None = None  # the same
     loud: bool = False  # the same
     spare_values: Array | None = None  # like `values`, for `Solution.spare_variances`
+    scores: Block | None = None  # of `strips`, if the rounds have them
+    probes: Directions | None = None  # the fixed ones, if the rounds have their scores
 
     @staticmethod
-    def of(basis: Sequence[Directions], last: Decision, captured: list[float]) -> "Components":
+    def of(
+        basis: Sequence[Directions], last: Decision, captured: list[float], probes: Directions
+    ) -> "Components":
         """Those that a final decision picks from a basis."""
+
+        def drop_scores() -> None:
+            for block in basis:
+                block.scores.drop()
+
         values, strips = columnwise(last).values, [block.strips for block in basis]
-        for block in basis:
-            block.scores.drop()
         quality = Quality(missed_estimate=last.missed, residuals=[], history=captured)
         mix, rest = np.hsplit(matrix(last.mix), [len(values)])
         how: Arithmetic = "float64" if values[0] > FLOAT32_RANGE * values[-1] else "plain"
-        spares = mixed(strips, rest) if rest.size else None
-        return Components(mixed(strips, mix, how), values, quality, spares=spares)
+        scores = mixed([block.scores for block in basis], mix)._replace(drop=drop_scores)
+        if not last.mixable:
+            scores.drop()
+        return Components(
+            mixed(strips, mix, how),
+            values,
+            quality,
+            spares=mixed(strips, rest) if rest.size else None,
+            along_parent=np.array(last.along_parent) if last.along_parent else None,
+            scores=scores if last.mixable else None,
+            probes=probes,
+        )
 
 
 class Orientation(Struct, frozen=True):

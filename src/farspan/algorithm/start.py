@@ -12,6 +12,7 @@ from farspan.algorithm.layout import Layout
 from farspan.algorithm.local_svd import local_svd
 from farspan.algorithm.merge import merge
 from farspan.algorithm.parent import Packed, read_parent
+from farspan.algorithm.probes import Probes, job_probes, random_directions
 from farspan.algorithm.rows import Directions, Rows
 from farspan.codec.exact import pack
 from farspan.dataflow.blocks import Block
@@ -28,6 +29,7 @@ class Start(NamedTuple):
     layout: Layout  # the job's, with more spares if the spectrum is flat
     room: float  # about the largest eigenvalue of a direction that every summary is blind to
     drop: Sequence[Block]  # once the basis has its scores
+    probes: Probes
 
 
 async def begin(rows: Rows, source: Source) -> Start:
@@ -44,10 +46,12 @@ async def begin(rows: Rows, source: Source) -> Start:
         basis = [parent_directions(rows, layout, source, "parent")]
         means = Parts(rows.site, "parent's mean", rows.split.holders, read_mean)
     rank = layout.summary_rank(len(rows.site.sites))
-    summary, spent = await local_svd(rows, rank, [block.scores for block in basis])
+    probes = job_probes(rows, rank if basis else 0)
+    noise = probes.search if basis else random_directions(rows, "local start", rank).scores
+    summary, spent = await local_svd(rows, noise, [block.scores for block in basis])
     source.begin("merge")
     merged, layout, room = await merge(rows, layout, summary, means)
-    return Start([*basis, merged], layout, room, spent)
+    return Start([*basis, merged], layout, room, spent, probes)
 
 
 async def _with_spares(rows: Rows, source: Source) -> Layout:

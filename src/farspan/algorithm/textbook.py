@@ -27,8 +27,8 @@ _LEAST_OVERLAP = 0.04
 
 async def refine(rows: Rows, source: Source) -> Components:
     """Replace W by C W (W'CW)^-1, round after round."""
-    (w,), _, _, spent = await start.begin(rows, source)
-    coordinator, captured = Consultations(rows, _Coordinator(rows)), []
+    (w,), _, _, spent, probes = await start.begin(rows, source)
+    coordinator, captured = Consultations(rows, _Coordinator(rows), probes.lengths), []
     for round in count():
         decision = await coordinator.ask([], [w], precise=True)
         for block in spent:
@@ -39,7 +39,7 @@ async def refine(rows: Rows, source: Source) -> Components:
         source.converging(decision.missed, captured)
         source.begin("round", round + 1)
         w, spent = _em_step(rows, round, w, decision)
-    return Components.of([w], decision, captured)
+    return Components.of([w], decision, captured, probes.fixed)
 
 
 def _em_step(

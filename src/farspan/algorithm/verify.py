@@ -1,7 +1,8 @@
 """The last check of every job, on the components as they will be published.
 
 The rounds know their directions only through Gram matrices of a basis, whose errors a mix can
-magnify. Nothing here rests on those.
+magnify. Nothing here rests on those. It measures the strips and the scores themselves, and makes a
+product with the rows only for scores that the rounds do not have.
 """
 
 import dataclasses
@@ -61,26 +62,27 @@ async def verified(rows: Rows, job: Job, source: Source, found: Components) -> C
         return found._replace(strips=w)
 
     layout = dataclasses.replace(rows.layout, inherited=len(values))
-    old = [parent_directions(rows, layout, source, "old axes").scores] if job.has_parent else []
-    precise = values[0] > FLOAT32_RANGE * values[-1]
-    squares, residuals, sketch = await _measured(rows, w, old, precise)
-    measured, *along_parent = squares
+    unmeasured = job.has_parent and found.along_parent is None
+    old = [parent_directions(rows, layout, source, "old axes").scores] if unmeasured else []
+    squares, residuals, sketch = await _measured(rows, found._replace(strips=w), old)
+    measured, along_parent = squares[0], squares[1] if old else found.along_parent
     if not (close := abs(measured - values) <= _MATCHING * values + _ZERO * values[0]).all():
         raise _wrong(f"component {close.argmin() + 1} lacks the variance that the rounds gave it")
     values = np.minimum.accumulate(measured * (values > 0))
     quality = replace(found.quality, residuals=(residuals * (values > 0)).tolist())
-    found = found._replace(along_parent=next(iter(along_parent), None), sketch=sketch)
+    found = found._replace(along_parent=along_parent, sketch=sketch)
     return found._replace(strips=w, values=values, quality=quality)
 
 
-async def _measured(rows: Rows, w: Block, others: list[Block], precise: bool) -> list[Array]:
-    """Sums of squares over all sites' rows, a row for `w` and each of the `others` (scores).
+async def _measured(rows: Rows, found: Components, others: list[Block]) -> list[Array]:
+    """Sums of squares over all sites' rows, a row for `found` and each of the `others` (scores).
 
     Also the components' relative residuals, and `Components.sketch`.
     """
-    site, k, probes = rows.site, w.width, fixed_probes(rows, "last probes", SKETCH_PROBES)
-    scores, height = rows.scores_of("components", w, precise), 1 + len(others)
-
+    site, w, k, height = rows.site, found.strips, len(found.values), 1 + len(others)
+    precise = found.values[0] > FLOAT32_RANGE * found.values[-1]
+    probes = found.probes or fixed_probes(rows, "last probes", SKETCH_PROBES)
+    scores = found.scores or rows.scores_of("components", w, precise)
     p, lower = SKETCH_PROBES, np.tril_indices(SKETCH_PROBES)
 
     def sums(probed: Deferred, *parts: Deferred) -> Array:
