@@ -60,7 +60,7 @@ def test_placing_waiting_entries_is_a_sum_of_matrices(seed):
     indices = np.where(stored.indices < 7, stored.indices, stored.indices - 7 + WAITING)
     data = stored.data if seed % 3 else np.broadcast_to(np.float32(1), stored.nnz)
     shard = RowShard(np.arange(6), stored.indptr.astype(np.int64), indices, data)
-    _, indptr, indices, data = waiting.place(shard, columns, 7)
+    (_, indptr, indices, data), _ = waiting.place(shard, columns, 7)
     right = dense[:, :7].astype(float)
     right[:, columns[columns < 7]] += dense[:, 7:][:, columns < 7]
     right = sp.csr_array(right)

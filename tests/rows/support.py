@@ -8,7 +8,7 @@ import numpy as np
 from farspan.rows.api import BUCKETS, LoadRequest
 from farspan.rows.batch import Batch
 from farspan.rows.segments import pages, segment, unpacking, versions
-from farspan.rows.segments.records import SLOTS
+from farspan.rows.segments.records import SLOTS, mix
 from farspan.rows.segments.segment import FOREVER_US, Run, Runs, hash_keys
 from farspan.rows.service import RowService
 from farspan.rows.texts import Texts
@@ -78,6 +78,25 @@ async def snapshot(service, cut, count=2) -> dict:
 
 def hash_of(key: str) -> int:
     return int(hash_keys(Texts.of([key]))[0])
+
+
+def colliding_keys() -> list[str]:
+    """Two with the same hash."""
+
+    def long(text):
+        return np.uint64(int.from_bytes(text, "little"))
+
+    def state(block):
+        return np.uint64(mix(np.uint64(mix(np.uint64(16))) ^ long(block)))
+
+    for number in range(10_000):
+        head = b"%08d" % number
+        tail = int(state(b"aaaaaaaa") ^ long(b"bbbbbbbb") ^ state(head)).to_bytes(8, "little")
+        if tail.isascii():
+            break
+    keys = ["aaaaaaaabbbbbbbb", (head + tail).decode()]
+    assert hash_of(keys[0]) == hash_of(keys[1])
+    return keys
 
 
 async def load(service, count, seed=0, **shape) -> list[Batch]:

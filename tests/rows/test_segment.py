@@ -3,12 +3,13 @@ import pytest
 
 from farspan.errors import BadInput, TooLarge, Unavailable
 from farspan.rows.batch import MAX_BATCH_ROWS, Batch
-from farspan.rows.segments import pages, records, segment
+from farspan.rows.segments import pages, segment
 from farspan.rows.segments.records import SLOTS
 from farspan.rows.segments.segment import FOREVER_US
 from farspan.rows.texts import Texts
 from tests.rows.support import (
     COLUMNS,
+    colliding_keys,
     expected_fold,
     hash_of,
     random_batch,
@@ -69,19 +70,7 @@ def test_values_are_float64_only_when_the_content_needs_it():
 
 
 def test_keys_with_the_same_hash_stay_distinct_rows():
-    def long(text):
-        return np.uint64(int.from_bytes(text, "little"))
-
-    def state(block):
-        return np.uint64(records.mix(np.uint64(records.mix(np.uint64(16))) ^ long(block)))
-
-    for number in range(10_000):
-        head = b"%08d" % number
-        tail = int(state(b"aaaaaaaa") ^ long(b"bbbbbbbb") ^ state(head)).to_bytes(8, "little")
-        if tail.isascii():
-            break
-    keys = ["aaaaaaaabbbbbbbb", (head + tail).decode()]
-    assert hash_of(keys[0]) == hash_of(keys[1])
+    keys = colliding_keys()
     for order in (keys, keys[::-1]):
         batches = [Batch([key], [0, 1], [keys.index(key)], [1], "add") for key in order * 2]
         shard = shard_of(batches)

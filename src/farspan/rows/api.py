@@ -286,4 +286,4 @@ class RowShard(NamedTuple):
     key_hashes: NDArray[np.uint64]  # (rows,)
     indptr: NDArray[np.int64]  # (rows + 1,)
     indices: NDArray[np.int32]  # ascending in each row
-    values: NDArray[np.floating[Any]]  # never zero; float64 only if float32 would lose digits
+    values: NDArray[Any]  # never zero; float64 only if float32 would lose digits

@@ -34,6 +34,7 @@ from farspan.rows.expiry import day_of
 from farspan.rows.holdings import holdings_of
 from farspan.rows.legacy.upgrader import Upgrader
 from farspan.rows.reading import waiting
+from farspan.rows.reading.changes import Change, Changes, Held
 from farspan.rows.reading.shards import Only, Shards
 from farspan.rows.reading.stubs import Listing, Stubs
 from farspan.rows.routes import add_routes
@@ -69,6 +70,7 @@ class RowService:
         self.open_loss: Callable[[], bool] = lambda: False
         """Whether the site has lost changes, as in a restore, and that is not settled yet."""
         self._shards = Shards(store)
+        self._changes = Changes(store, self._shards, self.catalogues)
         self._upgrader = Upgrader(store, self._shards, timing)
         self._intake = Intake(store)
         self._batches = Batches(store, self._intake)
@@ -321,17 +323,33 @@ class RowService:
 
     async def shard(self, cut: Cut, index: int, count: int, only: Only | None = None) -> RowShard:
         """One of `count` (a power of two) ranges of key hashes: whole, or Unavailable."""
-        if cut not in self.store.state.pins.values():
-            await self.host.log.sync()
+        await self._reach(cut)
         if not (ledger := self.store.state.ledger(cut.dataset)).has_waiting:
             return await self._shards.shard(cut, index, count, only)
         stored = await self._shards.shard(replace(cut, columns=COLUMN_LIMIT), index, count, only)
-        return await waiting.resolve(self.host, self.catalogues, ledger, cut, stored)
+        return (await waiting.resolve(self.host, self.catalogues, ledger, cut, stored))[0]
+
+    async def folded(self, cut: Cut, index: int, count: int) -> tuple[RowShard, Held]:
+        """Like `shard`, but small counts may be uint8 or uint16. Also what `change` will need."""
+        await self._reach(cut)
+        return await self._changes.folded(cut, index, count)
+
+    async def change(self, old: Cut, held: Held, new: Cut, index: int, count: int) -> Change | None:
+        """What turns a shard of the old cut into the new one's, or None if that is not known.
+
+        The old cut need not be readable, but it must not be from before a restore of the site.
+        """
+        await self._reach(new)
+        return await self._changes.change(old, held, new, index, count)
+
+    async def _reach(self, cut: Cut) -> None:
+        """Bring this node's copy of the log up to a cut."""
+        if cut not in self.store.state.pins.values():
+            await self.host.log.sync()
 
     async def listing(self, cut: Cut, index: int, count: int) -> Listing:
         """The identities of a shard's rows. Equal ones have the same key hash and entries."""
-        if cut not in self.store.state.pins.values():
-            await self.host.log.sync()
+        await self._reach(cut)
         return await self._shards.listing(cut, index, count)
 
     async def note_blocking_row(self, job: str, cut: Cut, key_hash: int, reason: str) -> None:

@@ -83,9 +83,8 @@ class Keyed:
         if not ledger.has_waiting:
             return KeyedRows(keys, await shards.unpacked(kept, cut.columns))
         stored = await shards.unpacked(kept, COLUMN_LIMIT)
-        return KeyedRows(
-            keys, await waiting.resolve(store.host, self._catalogues, ledger, cut, stored)
-        )
+        shard, _ = await waiting.resolve(store.host, self._catalogues, ledger, cut, stored)
+        return KeyedRows(keys, shard)
 
 
 def erased_after(ledger: Ledger, time_us: int) -> Callable[[NDArray[np.uint64]], NDArray[np.bool_]]:

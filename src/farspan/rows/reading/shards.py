@@ -31,6 +31,8 @@ PARTS_IN_MEMORY_BUDGET = 16
 READ_ATTEMPTS = 8  # each after compaction or repair has moved files under the reader
 
 Result = TypeVar("Result")
+Select = Callable[[State], dict[str, Segment]]
+"""Chooses the files to read, anew for each attempt, or raises if they no longer serve."""
 Slots = Mapping[str, Sequence[int]] | list[int]
 """All that are wanted of every file, or of some. Other files are read in the whole range."""
 
@@ -45,10 +47,14 @@ class Only(NamedTuple):
     """Some rows of a shard, and that shard's listing."""
 
     key_hashes: NDArray[np.uint64]
-    listing: Listing
+    listing: Listing | None = None
 
-    def narrowed(self, shard_bytes: int) -> tuple[Slots | None, int]:
+    def narrowed(self, shard_bytes: int, shard_files: int) -> tuple[Slots | None, int]:
         """Their slots, unless that saves nothing, and about the bytes that there are to read."""
+        if self.listing is None:
+            size_bytes = len(self.key_hashes) * shard_files * RANGE_BYTES
+            few = np.unique(self.key_hashes >> np.uint64(32)).tolist()
+            return (few, size_bytes) if size_bytes < shard_bytes else (None, shard_bytes)
         files, versions = self.listing.files, self.listing.versions
         own = versions[np.isin(versions[:, 0], (self.key_hashes >> np.uint64(32)).astype(int))]
         size_bytes = len(own) * max(PAGE_BYTES, shard_bytes // max(len(versions), 1))
@@ -77,25 +83,31 @@ class Shards:
         return await self.unpacked(await self.versions(cut, index, count, only), cut.columns)
 
     async def versions(
-        self, cut: Cut, index: int, count: int, only: Only | None = None
+        self,
+        cut: Cut,
+        index: int,
+        count: int,
+        only: Only | None = None,
+        select: Select | None = None,
+        since_us: int = 0,
     ) -> list[Versions]:
-        """The records of a shard's rows, part by part."""
+        """The records of a shard's rows, part by part, from the stamp `since_us` on."""
         store, (start, stop) = self._store, slots_of(index, count)
         if cut not in store.state.pins.values():
             await store.host.log.sync()
-        files = overlapping(
-            retention.segments_of(store.state.ledger(cut.dataset), cut), start, stop
-        )
+        files = overlapping((select or partial(_files_of, cut))(store.state), start, stop)
         size_bytes = stored_bytes(store.state, files, start, stop)
         without = store.state.ledger(cut.dataset).quarantined(cut.cutoff_us)
-        slots, size_bytes = only.narrowed(size_bytes) if only else (None, size_bytes)
+        slots, size_bytes = only.narrowed(size_bytes, len(files)) if only else (None, size_bytes)
         hashes = only.key_hashes if only else None
 
         def choose(runs: Runs) -> Versions:
+            if since_us:
+                runs = runs._replace(runs=[run._replace(since_us=since_us) for run in runs.runs])
             return versions_at(runs, cut.cutoff_us, without, hashes)
 
         ranges = split(start, stop, size_bytes, self._part_bytes_for(files))
-        return await together(self.read(cut, *own, choose, slots) for own in ranges)
+        return await together(self.read(cut, *own, choose, slots, select=select) for own in ranges)
 
     async def unpacked(
         self, parts: list[Versions], columns: int, sizes: Sequence[int] = unpacking.FLOATS
@@ -174,12 +186,12 @@ class Shards:
         work: Callable[[Runs], Result],
         slots: Slots | None = None,
         method: Method[list[Range], Pages] = READ_PAGES,
+        select: Select | None = None,
     ) -> Result:
         store, attempts = self._store, READ_ATTEMPTS
         while True:
-            store.state.check_readable(cut)
+            files = overlapping((select or partial(_files_of, cut))(store.state), start, stop)
             ledger = store.state.ledger(cut.dataset)
-            files = overlapping(retention.segments_of(ledger, cut), start, stop)
             full_loads = [load for load in ledger.full_loads if load.time_us <= cut.cutoff_us]
             retired = retention.retired_by(ledger, cut.cutoff_us)
             before = _copies(store.state, files)
@@ -192,6 +204,11 @@ class Shards:
                 await store.host.log.sync()
                 if not attempts or _copies(store.state, files) == before:
                     raise
+
+
+def _files_of(cut: Cut, state: State) -> dict[str, Segment]:
+    state.check_readable(cut)
+    return retention.segments_of(state.ledger(cut.dataset), cut)
 
 
 def slots_of(index: int, count: int) -> tuple[int, int]:

@@ -22,16 +22,19 @@ from farspan.specs import Cut
 
 async def resolve(
     host: Host, catalogues: Catalogues, ledger: Ledger, cut: Cut, shard: RowShard
-) -> RowShard:
-    """Move a stored shard's waiting entries to their columns, or leave them out."""
-    if not len(shard.indices) or shard.indices[shard.indptr[1:] - 1].max() < WAITING:
-        return shard
+) -> tuple[RowShard, NDArray[np.bool_]]:
+    """Move a stored shard's waiting entries to their columns. Also say which rows' still wait."""
+    lasts = shard.indices[shard.indptr[1:] - 1] if ledger.has_waiting and len(shard.indices) else 0
+    if np.max(lasts) < WAITING:
+        return shard, np.zeros(len(shard.key_hashes), bool)
     named = ledger.dataset.catalogue_digest is not None
     columns = await catalogues.awaited_columns(cut.dataset) if named else None
     return await host.compute(place, shard, columns, cut.columns)
 
 
-def place(shard: RowShard, columns: NDArray[np.int32] | None, width: int) -> RowShard:
+def place(
+    shard: RowShard, columns: NDArray[np.int32] | None, width: int
+) -> tuple[RowShard, NDArray[np.bool_]]:
     """`columns` has the column of each awaited name. Those from `width` on do not count."""
     _, indptr, indices, values = shard
     waits = np.flatnonzero(indices >= WAITING)
@@ -43,6 +46,7 @@ def place(shard: RowShard, columns: NDArray[np.int32] | None, width: int) -> Row
             "at this site says what to load again"
         )
     lengths = np.diff(indptr) - np.bincount(rows, minlength=len(indptr) - 1)
+    left_out = np.bincount(rows[targets >= width], minlength=len(lengths)) > 0
     due = np.flatnonzero(targets < width)
     due = due[np.lexsort((targets[due], rows[due]))]
     rows, targets, added = rows[due], targets[due], values[waits[due]]
@@ -65,7 +69,7 @@ def place(shard: RowShard, columns: NDArray[np.int32] | None, width: int) -> Row
         values = np.broadcast_to(np.float32(1), len(indices))
     else:
         values = _joined([np.delete(values, gone), sums[new]], places)
-    return RowShard(shard.key_hashes, offsets_of(lengths), indices, values)
+    return RowShard(shard.key_hashes, offsets_of(lengths), indices, values), left_out
 
 
 def _joined(

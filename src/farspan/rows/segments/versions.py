@@ -29,8 +29,10 @@ from farspan.rows.segments.records import (
     Words,
     compare_keys,
     end_of,
+    entries_at,
     get_long,
     longs,
+    mix,
     stamp_of,
 )
 from farspan.rows.segments.segment import Runs
@@ -74,6 +76,11 @@ class Versions(NamedTuple):
         places = np.repeat(4 * (firsts + HEAD) - offsets[:-1], lengths) + np.arange(offsets[-1])
         return Texts(offsets, self.words.view(np.uint8)[places])
 
+    def fingerprints(self, salt: np.uint64) -> Hashes:
+        """A second hash of each key. Without the salt, nobody can choose keys that share it."""
+        _fingerprint(self.words, self.first_records(), salt, found := np.empty_like(self.hashes))
+        return found
+
     def where(self, wanted: Mask) -> "Versions":
         """Some of the rows."""
         assert not len(self.negated)
@@ -96,6 +103,30 @@ def versions_at(
     if size < (1 - _SPARE_SHARE) * len(words):
         words, found = segment.gather(words, found, packs=False)
     return Versions(words, found, rows[first_row:].copy())
+
+
+def combined(hashes: Hashes, added: list[Versions], subtracted: list[Versions]) -> Versions:
+    """Rows with these ascending hashes, and all their records. It notes only their sizes."""
+    parts = [part.where(np.isin(part.hashes, hashes)) for part in added + subtracted]
+    bases = offsets_of(np.array([len(part.words) for part in parts]))
+    words = np.concatenate([part.words for part in parts])
+    found = np.concatenate([part.records + base for part, base in zip(parts, bases, strict=False)])
+    own, rows = np.concatenate([part.rows for part in parts]), np.zeros(len(hashes), ROW)
+    places, rows["hash"] = hashes.searchsorted(own["hash"]), hashes
+    for size in "records", "entries":
+        rows[size] = np.bincount(places, own[size], len(hashes))
+    found = found[np.argsort(np.repeat(places, own["records"]), kind="stable")]
+    negated = found >= bases[len(added)]
+    return Versions(words, found, rows, negated if negated.any() else negated[:0])
+
+
+@kernel
+def _fingerprint(words: Words, records: Offsets, salt: np.uint64, found: Hashes) -> None:
+    for i, record in enumerate(records):
+        state = mix(salt ^ np.uint64(words[record + FLAGS] & KEY_BYTES))
+        for word in words[record + HEAD : entries_at(words, record)]:
+            state = mix(state ^ np.uint64(word))
+        found[i] = state
 
 
 @kernel
