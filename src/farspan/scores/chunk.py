@@ -12,6 +12,7 @@ from farspan.scores.formulas import Doubles, fraud_score
 from farspan.scores.items import Items
 from farspan.scores.product import Product
 
+_ERROR = 5e-5  # of the least deviation; rounding the scores to float32 may add as much
 _LEAST_SAMPLE = 96  # of a row's entries; fewer hide faint tastes: journal/anomaly-score.md
 _SAMPLE_STEP = 64  # a longer row gives one entry in so many
 
@@ -70,7 +71,7 @@ class Scoring:
         if narrow:
             self.used, indices = np.unique(rows.indices, return_inverse=True)
             rows = rows._replace(indices=indices)
-        self.product = Product(rows, items.k)
+        self.product = Product(rows, items.k, _ERROR * float(items.formulas.deviations.min()))
 
     def finish(self) -> Array:
         return self._formulas.scores(self.product.result).astype(np.float32, copy=False)

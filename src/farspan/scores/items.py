@@ -64,7 +64,7 @@ class Items:
 
         slots, blocks = asyncio.Semaphore(_BLOCKS_AT_ONCE), range(len(self._held.holders))
         await self._host.io(self._join, await together_within(slots, facts_of, blocks))
-        await self._host.io(compile_product)
+        await self._host.io(compile_product, self.k)
         self.kept = await self._panel(0, self._places_within(KEPT_SHARE))
         self._head = await self.loadings(self.ranking.places[:FIRST_RUN])
 

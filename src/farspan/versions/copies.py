@@ -7,6 +7,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable
 from functools import partial
+from weakref import WeakValueDictionary
 
 import numpy as np
 from msgspec import Struct
@@ -59,6 +60,7 @@ class Copies:
         self._store = store
         self._node = host.config.node
         self._misses: Counter[str] = Counter()
+        self._in_use = WeakValueDictionary[str, NDArray[np.uint8]]()  # whole blocks, by file
         self._names: dict[str, tuple[Manifest, list[str]]] = {}  # by job
         self._popular: asyncio.Queue[_Pull] = asyncio.Queue(_CONCURRENT_COPIES)
         host.keep_running("versions.copy_popular", self._copy_popular)
@@ -131,12 +133,15 @@ class Copies:
         return done, errors
 
     async def block(self, held: Held, index: int) -> NDArray[np.uint8]:
-        """A whole block, verified against its digest."""
+        """A whole block, verified against its digest. Readers who overlap share one copy."""
         name = file_name(held.manifest.job, held.manifest.digests[index])
-        try:
-            return await self._get(name, held.holders[index])
-        except Unavailable as error:
-            raise _unreadable(held, index, [str(error)]) from None
+        if (payload := self._in_use.get(name)) is None:
+            try:
+                payload = self._in_use[name] = await self._get(name, held.holders[index])
+            except Unavailable as error:
+                raise _unreadable(held, index, [str(error)]) from None
+            payload.flags.writeable = False
+        return payload
 
     async def records(self, held: Held, items: list[int]) -> bytes:
         """The records of `items`, in order."""

@@ -14,6 +14,7 @@ import numpy as np
 from msgspec import Struct
 from numba import types
 from numpy.typing import NDArray
+from xxhash import xxh3_128_digest
 
 from farspan.disk import (
     reading_from,
@@ -129,6 +130,7 @@ class BlockStore:
         self._max_open = min(4096, abs(resource.getrlimit(resource.RLIMIT_NOFILE)[0]) // 4 + 1)
         self._lock = threading.Lock()
         self._written_bytes: Counter[str] = Counter()  # by job
+        self._checksums: dict[str, bytes] = {}  # of files that have matched their digest
         self.losses = 0
         """How many reads found their file missing or damaged."""
         remove_leftovers(folder)
@@ -190,8 +192,10 @@ class BlockStore:
             raise self._lose(name, "is missing") from None
         except OSError as error:
             raise Unavailable(f"block file {name} cannot be read: {error}") from None
-        if not name.startswith(digest_of(payload)):
-            raise self._lose(name, "does not match its digest")
+        if (checksum := xxh3_128_digest(payload.data)) != self._checksums.get(name):
+            if not name.startswith(digest_of(payload)):
+                raise self._lose(name, "does not match its digest")
+            self._checksums[name] = checksum
         return payload
 
     def cached_records(self, wanted: Wanted) -> Found | None:
@@ -221,6 +225,7 @@ class BlockStore:
     def remove(self, name: str) -> None:
         """Delete a file. Reads in progress finish."""
         self.present.discard(name)
+        self._checksums.pop(name, None)
         self._written_bytes.pop(job_of(name), None)
         self.uncached.discard(name)
         self._path(name).unlink(missing_ok=True)
