@@ -203,9 +203,12 @@ class PinnedVersion:
         if digest_of(reply.body) != self.manifest.digests[index]:
             raise Unavailable(f"block {index} from {reply.address} does not match its digest")
         stored = parse(reply.body)
-        if stored.header.spares:  # which would take up room in the cache
-            stored = parse(encode(index, stored.block._replace(spares=None, spared=None)))
+        stored = stored._replace(block=stored.block._replace(spares=None, spared=None))
         size_bytes = stored.header.size_bytes(len(stored.block.components), 0)
+        if size_bytes > self._free_bytes:
+            return stored
+        if stored.header.spares:  # which would take up room in the cache
+            stored = parse(encode(index, stored.block))
         with self._lock:
             if index not in self._cache and size_bytes <= self._free_bytes:
                 self._cache[index] = stored
