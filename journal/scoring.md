@@ -46,10 +46,19 @@ line from L2. The same loads in the pattern of 3,900 of the benchmark's rows, wi
 
 So whole rows of loadings, in slabs of about 1,024 items, are as good as any panel, and need neither a copy of the loadings nor a layout of the rows.
 
-**Not built yet:** such a kernel, with short float32 chains that are added to float64 totals. By Cauchy-Schwarz, chains of n terms are off by at most
+**The kernel** has short float32 chains that are added to float64 totals. By Cauchy-Schwarz, chains of n terms are off by at most
 (n + 2) 2^-24 times the lengths of the row and the component. So each row can take the longest n that keeps 1e-4 of the least deviation, and float64 terms if
-there is none. That is about 34 for the benchmark's usual row, and 7 for its longest. The goal is about 20 s. By estimate, that kernel takes 9, the anomaly's
-sample 2.5 and sending 2, beside a measured 3.4 for reading and 2.4 for the client, so there is little to spare.
+there is none. That is about 34 for the benchmark's usual row, and 7 for its longest.
+On an overloaded machine, 4,000 of the benchmark's rows took these seconds for 1e9 entries, at best. The estimate had been 9.
+
+| loop | slabs of 512 KiB | 1 MiB | 2 MiB |
+| --- | --- | --- | --- |
+| all terms in float64 | 24 | 39 | 31 |
+| chains, 64 components at a time | 15 | 18 | 24 |
+| chains of all 208, with a masked load for the last items | 108 | 116 | 116 |
+| **the same, with the last items in float64 instead** | 15 | 23 | 20 |
+
+The masked load cost that much although it was hardly ever taken.
 
 Readers have no compiler, and nodes do not load scipy, so they cannot share the product. They share all that surrounds it, in `scores/formulas.py`.
 

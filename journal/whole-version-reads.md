@@ -33,13 +33,24 @@ The first wrong guess was that the nodes bear most of the cost. The second was t
 So a fifth of 23cf76c is 0.66 to 0.73 at the nodes, which is what TLS costs with no file, no check and no HTTP.
 At the readers it is 0.97 to 1.08, and TLS with the digest takes 1.35 or more.
 
-## What could be saved
+## What was saved
 
-None of this is built. The gains are estimates from the table above.
+Single runs of 40 to 60 readers, on a busy machine:
+
+| change | at the nodes | at the readers |
+| --- | --- | --- |
+| a34d072 | 3.61 | 9.17 |
+| A node checks a block's SHA-256 once, and its XXH3 on later reads. Requests that overlap share one checked copy. | 2.83 | 8.68 |
+| A reader no longer codes a block anew, to drop its spares, unless it will cache it. This run had twice the processes. | 2.36 | 7.49 |
+
+Released readers do not ask again after a wrong digest, so the node must still check every read. In a profile, nearly all of the readers' rest is in `SSLSocket.read`.
+
+## What could still be saved
+
+None of this is built. The gains are estimates from the table of operations.
 
 | where | change | estimate |
 | --- | --- | --- |
-| node | Check a block's SHA-256 once, and keep a GMAC of each piece for later reads. Released readers do not ask again after a wrong digest, so the node must still check. | 0.55 |
 | node | Send cached files piece by piece, not through a buffer of the whole block. | up to 0.8 |
 | node | Copy a block that whole reads keep fetching from a neighbour, as lookups do. A third of the reads go through one at three nodes, and nearly all at 64. | unknown |
 | reader | Decrypt all records that have arrived in one loop. Now each 16 KiB passes through `http.client`'s buffered file, and threads trade the interpreter lock each time. | up to 2 |
