@@ -45,6 +45,7 @@ Sixteen probes distort a crowd whose rows are only partly alike. In 240 more suc
 The direction outside had 3.83, and the matrix allowed for 2.45. A margin on the components' residuals was the wrong place, and left 1.5 points uncovered.
 Now a crowd that stands out is taken to show as little as 0.26 of its shared part, which is three deviations for 16 probes. Those rows are then within the bound
 under 60 of 60 secrets, and so are 240 of 240 new sets. The table's reported costs are from before that margin.
+On every crowd, the margin refused a job that missed 0.36%, at 2.4%. So it is only for crowds that are harmful without it. The hard rows then held under 16 of 16 secrets.
 
 Quiet nights on these rows spend 0.18 instead of 0.09, and 0.12 instead of 0.075 under the default bound, so their spare exposure ends sooner.
 Nights of 300,000 realistic users spend 0.196, for 0.197 before. Of 60 generated first jobs, 25 were refused both with and without the matrix.

@@ -156,8 +156,9 @@ class Room:
         crowds = seen.most[seen.standing]
         shares = np.square(seen.vectors[: m - k, seen.standing]).sum(axis=0)
         # Each row keeps its length, so what the probes hide of a shared part goes to its own part.
+        # Allowing for that in a crowd that seems harmless would refuse cheap jobs.
         shown = crowds * (1 - shares)
-        unshared = (whole - shown).clip(0)
+        unshared = (whole - shown).clip(0) * (shown > self._harmless)
         crowds += shown * (1 - _SHOWN) * unshared * reciprocal(shown + _SHOWN * unshared)
         # Among the spares, the other rows have only what a crowd leaves of the ceiling.
         others = ceiling - crowds * shares
