@@ -72,7 +72,7 @@ class Matrix:
 
         async def of_shard(shard: int) -> Arrays:
             make = await self.entries(shard)
-            self.release([shard] * releases)
+            self.free([shard] * releases)
             return await self.site.compute(lay_out, make)
 
         raw = self._parts(name, of_shard, 2 * self.task_bytes, bulk=True)
@@ -106,7 +106,7 @@ class Matrix:
 
         async def of_shard(shard: int) -> Arrays:
             raw = await self.raw(shard)
-            self.release([shard])
+            self.free([shard])
             return await self.site.compute(products.mapped, raw, self._f)
 
         return self._parts("tiles", of_shard, self.task_bytes, bulk=True)
@@ -174,7 +174,7 @@ class Matrix:
     def _of_counts(self) -> Callable[[int], Array]:
         return cache(lambda bits: self._f(np.arange(1 << bits)))
 
-    def release(self, shards: list[int]) -> None:
+    def free(self, shards: list[int]) -> None:
         """Free V, which is read again if need be. Counts stay, as they are small and may last."""
         if not self.counts:
             self.raw.drop(shards)

@@ -96,7 +96,7 @@ class BoundedSnapshot(Snapshot):
         matrix = matrix.rewritten("bounded", partial(_bounded, survey.row_bound), releases=False)
         survey, counted = await self._counted(outlet, survey, matrix.entries, _shards(matrix))
         support = await rare.support(outlet, job, survey, counted, ones)
-        raw.release(shards)
+        raw.free(shards)
         counts = counted.mass / survey.usual_value
         known = outlet.site_rows, outlet.entries, exponent, counted.mean, counts, counted.full
         columns = await site.compute(Columns.estimated, job.layout, *known)
