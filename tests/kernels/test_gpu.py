@@ -13,7 +13,7 @@ from farspan.kernels.card import Card
 from farspan.kernels.device import CPU
 from farspan.kernels.gpu import Gpu
 from farspan.kernels.narrow import real_type
-from farspan.kernels.products import Narrow, add_scores, rows_of, scores, transposed
+from farspan.kernels.products import Narrow, add_scores, mapped, rows_of, scores, transposed
 from tests.kernels.test_products import KINDS, as_records, dense, product_bits, shard, summed, tiled
 from tests.support.gpu import needs_gpu
 
@@ -88,6 +88,9 @@ def both_products(device, xs, width, m, dtype, size=1.0):
     pairs = [(transposed(x), side(rows_of(x))) for x in by_row]
     step = max(size * 2.0 ** (-30 if w.values.dtype.kind == "f" else -4), 2.0**-126)
     results.append(summed(pairs, step * rng.uniform(1, 2, columns), width, None, device))
+    if dtype == np.int8:
+        grid = size * rng.uniform(1e-5, 1e-4, columns)
+        results.append(summed(pairs, grid, width, None, device, exact=True))
     assert all(result.any() for result in results if result.size)
     return [result.tobytes() for result in results]
 
@@ -144,14 +147,16 @@ def test_the_largest_whole_sums(card, value, weight):
         assert scores(tiles, w, Gpu(card)).tobytes() == scores(tiles, w).tobytes()
 
 
-def test_threads_share_one_copy_which_goes_with_its_arrays(card):
+def test_threads_share_one_copy_which_goes_with_its_arrays(card, monkeypatch):
+    copies, copy = [], gpu_module.Runs
+    monkeypatch.setattr(gpu_module, "Runs", lambda *given: copies.append(1) or copy(*given))
     rng, gpu = np.random.default_rng(0), Gpu(card)
     tiles = tiled(shard(rng, 900, np.full(5000, 0.02), "binary"), 4096)
     w = as_records(dense(rng, 5000, 43, np.int8), lambda a: a)
     with ThreadPoolExecutor(8) as pool:
-        results = set(pool.map(lambda x: scores(x, w, gpu).tobytes(), [tiles] * 32))
+        results = set(pool.map(lambda x: scores(mapped(x, abs), w, gpu).tobytes(), [tiles] * 32))
     assert results == {scores(tiles, w).tobytes()}
-    assert card.launched.count("run_ends") == 1 and card.held
+    assert len(copies) == 1 and card.held
     tiles = w = None
     assert not card.held
 

@@ -1,8 +1,11 @@
+import itertools
+
 import numpy as np
 import pytest
 import scipy.sparse as sp
 
 from farspan.kernels.device import CPU
+from farspan.kernels.narrow import fixed_type
 from farspan.kernels.products import (
     Narrow,
     add_loadings,
@@ -10,14 +13,16 @@ from farspan.kernels.products import (
     entries,
     lay_out,
     loadings,
+    mapped,
     narrow,
     scores,
+    serves_both,
     transposed,
     widen,
 )
 from farspan.kernels.records import Records, packed
 
-KINDS = ["binary", "counts", "real", "double"]
+KINDS = ["binary", "counts", "weighted", "real", "double"]
 
 
 def shard(rng, rows, fills, kind):
@@ -25,12 +30,20 @@ def shard(rng, rows, fills, kind):
     x = sp.csr_array(rng.random((rows, len(fills)), np.float32) < fills).astype(np.float32)
     if kind == "counts":
         x.data = rng.choice(np.float32([1, 1, 2, 3, -5, 100]), x.nnz)
+    elif kind == "weighted":  # `tiled` lays out the counts
+        x.data = weighted(rng.geometric(0.7, x.nnz) + 300 * (rng.random(x.nnz) < 1e-5))
     elif kind != "binary":
         x.data = rng.standard_normal(x.nnz, np.float64 if kind == "double" else np.float32)
     return x
 
 
+def weighted(counts):
+    return np.sqrt(counts / 2)
+
+
 def tiled(x, width):
+    if x.nnz and (weighted(counts := np.rint(2 * x.data**2)) == x.data).all() and counts.min() == 1:
+        return mapped(lay_out(x.indptr, x.indices, counts, x.shape[1], width), weighted)
     return lay_out(x.indptr, x.indices, x.data, x.shape[1], width)
 
 
@@ -42,13 +55,13 @@ def as_records(a, place):
     return Records.over(*map(place, packed(a)), a.values.shape[1], a.values.dtype)
 
 
-def summed(pairs, grid, width, groups=None, device=CPU):
+def summed(pairs, grid, width, groups=None, device=CPU, exact=False):
     """All strips' loadings, with the shards in these groups."""
     like = pairs[0][1].values
-    total = np.zeros((len(grid), like.shape[1]), np.int64 if like.dtype.kind == "f" else np.int32)
+    total = np.zeros((len(grid), like.shape[1]), fixed_type(like, exact))
     for strip, low in enumerate(range(0, len(grid), width)):
         for group in groups or [pairs]:
-            part = loadings(group, strip, grid[low : low + width], device)
+            part = loadings(group, strip, grid[low : low + width], device, exact)
             add_loadings(total[low : low + width], part)
     return total
 
@@ -90,12 +103,15 @@ def product_bits(m=43, dtype=np.int8, device=CPU):
         return narrow((rng.random((rows, m)) - 0.5) * sizes, dtype)
 
     xs = [shard(rng, 900, np.full(5000, fill), kind) for fill in (0.001, 0.02) for kind in KINDS]
+    xs.append(shard(rng, 900, np.where(np.arange(5000) < 1000, 0.9, 0), "weighted"))
     for octaves in (4, 12, 20):
         w, grid = side(5000, octaves), np.full(5000, 0.0003 * 2**octaves)
         pairs = [(tiled(x, 4096), side(900, octaves)) for x in xs]
         yield from (scores(tiles, w, device).tobytes() for tiles, _ in pairs)
         pairs = [(transposed(tiles), z) for tiles, z in pairs]
         yield summed(pairs, grid, 4096, device=device).tobytes()
+        if dtype == np.int8:
+            yield summed(pairs, grid / 999, 4096, device=device, exact=True).tobytes()
 
 
 @pytest.mark.parametrize("m", [0, 1, 3, 7, 12, 29, 48, 66, 128, 129, 254, 256, 257, 1300])
@@ -151,11 +167,32 @@ def test_the_largest_whole_sums_do_not_overflow(value, weight):
         np.testing.assert_allclose(z, full.astype(float) @ widen(w), rtol=1e-4)
 
 
-@pytest.mark.parametrize(("kind", "size_bytes"), [("binary", 1.25), ("counts", 2.4)])
-def test_a_crowded_entry_takes_about_a_byte_in_each_order(kind, size_bytes):
+@pytest.mark.parametrize(
+    ("kind", "size_bytes"), [("binary", 1.25), ("weighted", 2), ("counts", 2.1)]
+)
+def test_one_copy_of_about_a_byte_an_entry_serves_both_products(kind, size_bytes):
     x = shard(np.random.default_rng(0), 2400, np.full(8192, 0.01), kind)
-    orders = [*tiled(x, 8192), *transposed(tiled(x, 8192))]
-    assert sum(array.nbytes for array in orders) < 2 * size_bytes * x.nnz
+    tiles = tiled(x, 8192)
+    assert sum(array.nbytes for array in tiles) < size_bytes * x.nnz
+    assert serves_both(tiles) and np.shares_memory(transposed(tiles)[-1], tiles[-1])
+
+
+@pytest.mark.parametrize("m", [29, 43, 254])
+def test_exact_loadings_round_only_each_weight(m):
+    rng, columns = np.random.default_rng(m), 4500
+    zipf = np.minimum(1, 3 / rng.permutation(np.arange(1, columns + 1)))
+    grid, pairs, expected = rng.uniform(0.5, 2, columns), [], 0
+    for kind, fills, rows in itertools.product(KINDS, (zipf / 9, zipf * 9), (700, 4200)):
+        x = shard(rng, rows, fills, kind)
+        z = Narrow(
+            rng.integers(-128, 128, (rows, m), np.int8), np.float32(rng.lognormal(8, 2, rows))
+        )
+        z.values[:, 0] = -128  # whose sums pass int32
+        pairs.append((transposed(tiled(x, 4096)), z))
+        x = x.astype(float).tocoo()
+        x.data = np.trunc(x.data * z.scale[x.row] * (1 / grid)[x.col]).clip(-32767, 32767)
+        expected += x.astype(np.int64).T @ z.values.astype(np.int64)
+    assert (summed(pairs, grid, 4096, exact=True) == expected).all()
 
 
 @pytest.mark.parametrize(("dtype", "error"), [(np.int8, 0.02), (np.int16, 0.02 / 256)])

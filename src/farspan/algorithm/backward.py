@@ -67,12 +67,14 @@ class Backward:
         z: Parts,
         unpacked: Callable[[Arrays], Narrow],
         steps: Steps,
+        exact: bool = False,
     ) -> None:
         self._site = site
         self._shards, self._cells, self._loads = share
         self._z = z
         self._unpacked = unpacked
         self._steps = steps
+        self._exact = exact
         self._copies = f"copies of {z.name}"
         self._prepared = f"prepared {name}"
         # The cache outlasts this attempt, and the next may give the group other shards.
@@ -132,11 +134,14 @@ class Backward:
             return await cell.tiles(shard, take), self._unpacked(await self._scores(shard))
 
         def terms(count: int) -> list[OfStrip]:
-            return [products.prepare_loadings(pairs[at::count], site.device) for at in range(count)]
+            return [
+                products.prepare_loadings(pairs[at::count], site.device, self._exact)
+                for at in range(count)
+            ]
 
         pairs = await site.each(shards, pair)
         scores = pairs[0][1].values
-        self._like = np.empty((0, scores.shape[1]), fixed_type(scores))
+        self._like = np.empty((0, scores.shape[1]), fixed_type(scores, self._exact))
         by_count = await site.compute(lambda: {count: terms(count) for count in set(counts)})
         places = {strip: place for place, strip in enumerate(strips)}
         return _Batch(places, {strip: by_count[counts[place]] for strip, place in places.items()})
@@ -196,7 +201,7 @@ class Backward:
         site, step = self._site, await self._steps()
         scores = self._unpacked(await self._scores(self._shards[0])).values
         values = len(step(cell.strips[0])) * max(scores.shape[1], 1)
-        sum_bytes = values * np.dtype(fixed_type(scores)).itemsize
+        sum_bytes = values * np.dtype(fixed_type(scores, self._exact)).itemsize
         fitting = int(_SUMS_SHARE * site.work_bytes / _SWEEPS_AT_ONCE / sum_bytes)
         worthwhile_bytes = _SLICE_BYTES * len(self._shards)
         worthwhile_bytes += _SLICE_OVER_SCORES * self._score_disk_bytes()

@@ -30,7 +30,13 @@ class Transposed:
         self.site.shared.start(self._name, self._cells)
 
     def sums(
-        self, name: str, z: Parts, unpacked: Callable[[Arrays], Narrow], steps: Steps, run: int
+        self,
+        name: str,
+        z: Parts,
+        unpacked: Callable[[Arrays], Narrow],
+        steps: Steps,
+        run: int,
+        exact: bool = False,
     ) -> tuple[Callable[[int], Awaitable[list[Arrays]]], Callable[[], None]]:
         """A function for a strip's holder that gives each group's `products.loadings`.
 
@@ -41,7 +47,7 @@ class Transposed:
         shards = [shard for shard in self.shards if shard < count]
         nodes = [tuple(node for node in own if grid.shards[node][0] < count) for own in grid.nodes]
         loads = grid.loads * (len(shards) / len(self._by_column.tiles.holders))
-        own = Backward(self.site, name, Share(shards, self.cells, loads), z, unpacked, steps)
+        own = Backward(self.site, name, Share(shards, self.cells, loads), z, unpacked, steps, exact)
         return in_runs(self.site, name, self._holders, nodes, run, own.of), own.drop
 
     async def cells(self) -> list[Cell]:

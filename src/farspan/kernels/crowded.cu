@@ -5,24 +5,29 @@
 
 typedef long long i64;
 
-const int SLAB = 4096, HOP = 255;
+const int SLAB = 4096, PAIR_ENTRIES = 512, HEAVIEST = 32767, USUAL = 1;
+const double LIFT = 16777216;
 
-// One shard and its dense side. `Runs` and `Dense` in gpu_operands.py describe the arrays.
+// What `weigh` makes of a slab's scales.
+struct Weighed { double unit, largest, in_bytes; };
+
+// A slab of a shard's rows, and its dense side. gpu_operands.py describes the arrays.
 struct Line {
-  const i64* starts;
-  const unsigned* ends;
-  const unsigned char* gaps;
-  const void* values;
-  i64 value_bytes, blocks, block_bits, targets;
-  double unit;
-  i64 weight_limit;
+  const longlong2* starts;  // of each tile's sources and values
+  const int* bounds;
+  const unsigned short* sources;
+  const char* values;
+  const double* table;
+  i64 value_bytes, targets, width_bits, weight_limit;
   const uint4* dense;
   const float* scale;
   const short* weights;
-  const double2* units;
-  i64 sources;
-  i64 first_sum;  // the row of the sums that its first target has
+  const Weighed* weighed;
+  i64 first_tile, first_sum;  // for scores: where the dense side starts, and the first row's sums
 };
+
+// An item, and the lines that one thread adds up for it.
+struct Task { int item, first, stop; };
 
 // In PTX, because CuPy has the compiler flush tiny floats to zero, and the compiler fuses sums.
 #define PTX(name, Out, out, text, parameters, ...) \
@@ -49,24 +54,11 @@ __device__ double widened(double a) { return a; }
 __device__ void assign(float& to, double a) { to = narrowed(a); }
 __device__ void assign(double& to, double a) { to = a; }
 
-// Scores go on from what is there. Loadings start from zero, as other blocks add to them too.
-__device__ void begin(float& sum, const float* at) { sum = *at; }
-__device__ void begin(double& sum, const double* at) { sum = *at; }
-template <class Fixed> __device__ void begin(Fixed&, const Fixed*) {}
-
 __device__ void add(float& sum, float term) { sum = plus(sum, term); }
 __device__ void add(double& sum, double term) { sum = plus(sum, term); }
 __device__ void add(unsigned& sum, float term) { sum += __float2int_rn(term); }
 __device__ void add(unsigned long long& sum, float term) { sum += __float2ll_rn(term); }
 __device__ void add(unsigned long long& sum, double term) { sum += __double2ll_rn(term); }
-
-__device__ void finish(float sum, float* at) { *at = sum; }
-__device__ void finish(double sum, double* at) { *at = sum; }
-template <class Fixed> __device__ void finish(Fixed sum, Fixed* at) { if (sum) atomicAdd(at, sum); }
-
-__device__ int whole_at(const void* values, int size, i64 entry) {
-  return size == 1 ? __ldg((const signed char*)values + entry) : __ldg((const short*)values + entry);
-}
 
 // exact += two int8 rows times the two signed halves of `weights`.
 __device__ __forceinline__ void add_pair(int* exact, uint4 a, uint4 b, int weights) {
@@ -83,144 +75,219 @@ __device__ __forceinline__ void add_pair(int* exact, uint4 a, uint4 b, int weigh
   }
 }
 
-// A run in integers. Each pair of rows is replaced as soon as it is added, so that four are on
-// their way. A hop reads row 0, which is near, with a weight of 0.
-template <bool BINARY>
+// A run in integers, with the weights that `weight_of(entry, source)` gives. Each pair of rows is
+// replaced as soon as it is added, so that four are on their way. Past its end, weights are 0.
+template <class WeightOf>
 __device__ __forceinline__ void sum_exactly(
-    const Line& line, i64 entry, int length, const uint4* rows, unsigned pitch,
-    const short* weights, int* exact) {
-  const unsigned* words = (const unsigned*)(line.gaps + entry);
-  const unsigned last = length / 4 - 1;
-  unsigned gaps = __ldg(words), next = load(words, min(1u, last)), source = 0;
-  uint4 row[4];
+    const unsigned short* sources, int start, int stop, const uint4* rows, unsigned pitch,
+    WeightOf weight_of, int* exact) {
+  uint4 row[4] = {};
   int weight[4];
-  auto fetch = [&](int i) {
-    const unsigned gap = __byte_perm(gaps, 0, 0x4440 + i);
-    source += gap;
-    const unsigned at = gap == HOP ? 0 : source;
-    row[i] = load(rows, at, pitch);
-    weight[i] = gap == HOP ? 0 : load(weights, at);
-    if (!BINARY) weight[i] *= whole_at(line.values, line.value_bytes, entry++);
+  unsigned next[4];
+  auto look = [&](int i, int entry) { next[i] = load(sources, min(entry + i, stop - 1)); };
+  auto fetch = [&](int i, int entry) {
+    weight[i] = 0;
+    if (entry + i < stop) {
+      row[i] = load(rows, next[i], pitch);
+      weight[i] = weight_of(entry + i, next[i]);
+    }
+    look(i, entry + 4);
   };
   auto sum = [&](int i) {
     add_pair(exact, row[i], row[i + 1], __byte_perm(weight[i], weight[i + 1], 0x5410));
   };
-  fetch(0), fetch(1), fetch(2), fetch(3);
+  look(0, start), look(1, start), look(2, start), look(3, start);
+  fetch(0, start), fetch(1, start), fetch(2, start), fetch(3, start);
 #pragma unroll 1
-  for (unsigned word = 1; word <= last; word++) {
-    gaps = next, next = load(words, min(word + 1, last));
-    sum(0), fetch(0), fetch(1);
-    sum(2), fetch(2), fetch(3);
+  for (int entry = start + 4; entry < stop; entry += 4) {
+    sum(0), fetch(0, entry), fetch(1, entry);
+    sum(2), fetch(2, entry), fetch(3, entry);
   }
   sum(0), sum(2);
 }
 
-// A run as one chain of fused multiply-adds.
-template <class Value, class Real>
-__device__ __forceinline__ void sum_chain(
-    const Line& line, i64 entry, int length, const uint4* rows, unsigned pitch,
-    const float* scale, int sources, Real* total) {
-  const int size = line.value_bytes;
-  int source = 0;
-#pragma unroll 1
-  for (const i64 stop = entry + length; entry < stop; entry++) {
-    double multiple;
-    if (size >= 4) {
-      source += __ldg((const unsigned short*)line.gaps + entry);
-      multiple = size == 4 ? widened(__ldg((const float*)line.values + entry))
-                           : __ldg((const double*)line.values + entry);
-    } else {
-      const int gap = __ldg(line.gaps + entry);
-      source = min(source + gap, sources - 1);
-      multiple = size ? whole_at(line.values, size, entry) : gap != HOP;
-    }
-    union { uint4 bytes; Value values[16 / sizeof(Value)]; } row = {load(rows, source, pitch)};
-    Real factor;
-    assign(factor, times(multiple, widened(__ldg(scale + source))));
+// A target's two runs in one tile: of the usual entries, and of the others.
+struct Runs {
+  const Line& line;
+  const int* bounds;
+  const unsigned short* sources;
+  const i64* first_value;
+  int target;
+
+  __device__ Runs(const Line& line, int tile, int target) : line(line), target(target) {
+    bounds = line.bounds + 2 * tile * (line.targets + 1);
+    sources = line.sources + __ldg(&line.starts[tile].x), first_value = &line.starts[tile].y;
+  }
+  __device__ int bound(int part, int at) const {
+    return __ldg(bounds + part * ((int)line.targets + 1) + at);
+  }
+  __device__ int start(int part) const { return bound(part, target); }
+  __device__ int stop(int part) const { return bound(part, target + 1); }
+  // Where the values would start if the usual entries had some too.
+  __device__ const char* values() const {
+    return line.values + (__ldg(first_value) - bound(1, 0)) * line.value_bytes;
+  }
+  __device__ double value(const char* values, int entry) const {
+    if (line.value_bytes == 2) return load(line.table, load((const unsigned short*)values, entry));
+    if (line.value_bytes == 4) return widened(load((const float*)values, entry));
+    return load((const double*)values, entry);
+  }
+};
+
+// sums += the runs times a slab of the dense side, whose rows take `pitch` times 16 bytes.
+template <class Value, class Real, class Sum>
+__device__ __forceinline__ void add_runs(
+    const Runs& runs, int slab, int piece, unsigned pitch, Real inverse, Sum* sums) {
+  const int LANES = 16 / sizeof(Value);
+  const double lift = sizeof(Value) == 1 ? LIFT : 1;
+  const Line& line = runs.line;
+  const uint4* rows = line.dense + (i64)slab * SLAB * pitch + piece;
+  const short* weights = line.weights + slab * SLAB;
+  const Weighed& weighed = line.weighed[slab];
+  const int starts[2] = {runs.start(0), runs.start(1)}, stops[2] = {runs.stop(0), runs.stop(1)};
+  if (starts[0] == stops[0] && starts[1] == stops[1]) return;
+
+  Real total[LANES] = {};
 #pragma unroll
-    for (int i = 0; i < 16 / sizeof(Value); i++) {
-      total[i] = fused(factor, (Real)row.values[i], total[i]);
+  for (int part = 0; part < 2; part++) {
+    const int start = starts[part], stop = stops[part];
+    if (start == stop) continue;
+    const char* values = part ? runs.values() : nullptr;
+    auto add_exactly = [&](int low, int high) {
+      int exact[16] = {};
+      sum_exactly(runs.sources, low, high, rows, pitch, [&](int entry, unsigned source) {
+        return load(weights, source) * (part ? (int)runs.value(values, entry) : 1);
+      }, exact);
+      Real unit;
+      assign(unit, times(part ? weighed.unit : times(weighed.unit, line.table[USUAL]), lift));
+#pragma unroll
+      for (int i = 0; i < LANES; i++) total[i] = fused(unit, (Real)exact[i], total[i]);
+    };
+    if (sizeof(Value) == 1 && weighed.largest < (part ? line.weight_limit : HEAVIEST + 1)) {
+      if (!part && weighed.in_bytes) add_exactly(start, stop);
+      else for (int low = start; low < stop; low += PAIR_ENTRIES) {
+        add_exactly(low, min(low + PAIR_ENTRIES, stop));
+      }
+      continue;
+    }
+#pragma unroll 2
+    for (int entry = start; entry < stop; entry++) {
+      const unsigned source = load(runs.sources, entry);
+      union { uint4 bytes; Value values[LANES]; } row = {load(rows, source, pitch)};
+      const double value = part ? runs.value(values, entry) : line.table[USUAL];
+      Real factor;
+      assign(factor, times(value, widened(load(line.scale + slab * SLAB, source))));
+#pragma unroll
+      for (int i = 0; i < LANES; i++) {
+        const Real own = lift == 1 ? (Real)row.values[i] : (Real)((int)row.values[i] * (int)LIFT);
+        total[i] = fused(factor, own, total[i]);
+      }
+    }
+  }
+  Real factor;
+  assign(factor, times(widened(inverse), 1 / lift));
+#pragma unroll
+  for (int i = 0; i < LANES; i++) add(sums[i], times(total[i], factor));
+}
+
+// The same for exact loadings, in which each entry has its `whole_weight`.
+template <>
+__device__ __forceinline__ void add_runs<signed char, double, unsigned long long>(
+    const Runs& runs, int, int piece, unsigned pitch, double inverse, unsigned long long* sums) {
+  const Line& line = runs.line;
+#pragma unroll
+  for (int part = 0; part < 2; part++) {
+    const char* values = part ? runs.values() : nullptr;
+    auto weight_of = [&](int entry, unsigned source) {
+      const double value = part ? runs.value(values, entry) : line.table[USUAL];
+      const double weight = times(times(value, widened(load(line.scale, source))), inverse);
+      return weight < HEAVIEST ? weight > -HEAVIEST ? (int)weight : -HEAVIEST : HEAVIEST;
+    };
+    for (int low = runs.start(part), stop = runs.stop(part); low < stop; low += PAIR_ENTRIES) {
+      int exact[16] = {};
+      const int high = min(low + PAIR_ENTRIES, stop);
+      sum_exactly(runs.sources, low, high, line.dense + piece, pitch, weight_of, exact);
+#pragma unroll
+      for (int i = 0; i < 16; i++) sums[i] += (i64)exact[i];
     }
   }
 }
 
-// Add some slabs of each group of lines to the sums (count, m) of the targets from `first` on.
-// A dense row takes `pitch` times 16 bytes. Scores have no `inverse`.
-template <class Value, class Real, class Sum>
-__device__ __forceinline__ void multiply(
-    const Line* lines, int line_count, int group, int first_slab, int stop_slab, int first,
-    int count, int m, unsigned pitch, const Real* inverse, Sum* out) {
+// Add some slabs of the dense side to the scores of a line's rows.
+template <class Value, class Real>
+__device__ __forceinline__ void scores(
+    int m, unsigned pitch, const Line* lines, int first_slab, int stop_slab, Real* out) {
   const int LANES = 16 / sizeof(Value);
   const int piece = blockIdx.y * blockDim.x + threadIdx.x, left = m - piece * LANES;
-  const int own = blockIdx.x * blockDim.y + threadIdx.y, target = first + own;
-  const int first_line = blockIdx.z * group, stop_line = min(first_line + group, line_count);
-  if (left <= 0 || own >= count || target >= lines[first_line].targets) return;
+  const int row = blockIdx.x * blockDim.y + threadIdx.y;
+  const Line& line = lines[blockIdx.z];
+  if (left <= 0 || row >= line.targets) return;
 
-  out += (lines[first_line].first_sum + own) * m + piece * LANES;
-  Sum sums[LANES] = {};
+  out += (line.first_sum + row) * m + piece * LANES;
+  Real sums[LANES] = {};
 #pragma unroll
-  for (int i = 0; i < LANES; i++) if (i < left) begin(sums[i], out + i);
-
-  for (int number = first_line; number < stop_line; number++) {
-    const Line& line = lines[number];
-    for (int slab = first_slab; slab < stop_slab && slab * (i64)SLAB < line.sources; slab++) {
-      const int block = target >> line.block_bits, top = slab * SLAB;
-      const unsigned* ends = line.ends + slab * line.targets + target;
-      const unsigned start = target == block << line.block_bits ? 0 : __ldg(ends - 1);
-      const int length = __ldg(ends) - start;
-      const i64 entry = __ldg(line.starts + slab * line.blocks + block) + start;
-      const double2 units = __ldg(line.units + slab);
-      if (!length) continue;
-
-      const uint4* rows = line.dense + (i64)top * pitch + piece;
-      double unit = line.unit;
-      Real total[LANES] = {};
-      if (sizeof(Value) == 1 && units.y < line.weight_limit) {
-        int exact[16] = {};
-        const short* weights = line.weights + top;
-        if (line.value_bytes) sum_exactly<false>(line, entry, length, rows, pitch, weights, exact);
-        else sum_exactly<true>(line, entry, length, rows, pitch, weights, exact);
-        unit = times(unit, units.x);
-#pragma unroll
-        for (int i = 0; i < LANES; i++) total[i] = exact[i];
-      } else {
-        const int sources = min(SLAB, (int)line.sources - top);
-        sum_chain<Value>(line, entry, length, rows, pitch, line.scale + top, sources, total);
-      }
-      Real factor;
-      assign(factor, inverse ? times(unit, widened(__ldg(inverse + own))) : unit);
-#pragma unroll
-      for (int i = 0; i < LANES; i++) add(sums[i], times(total[i], factor));
-    }
+  for (int i = 0; i < LANES; i++) if (i < left) sums[i] = out[i];
+  for (int slab = first_slab; slab < stop_slab; slab++) {
+    add_runs<Value>(Runs(line, line.first_tile + slab, row), slab, piece, pitch, (Real)1, sums);
   }
 #pragma unroll
-  for (int i = 0; i < LANES; i++) if (i < left) finish(sums[i], out + i);
+  for (int i = 0; i < LANES; i++) if (i < left) out[i] = sums[i];
 }
 
-#define PRODUCT(name, Value, Real, Sum)                                                        \
-  extern "C" __global__ void __launch_bounds__(256, 4) name(                                   \
-      const Line* lines, i64 line_count, i64 group, i64 first_slab, i64 stop_slab, i64 first,  \
-      i64 count, i64 m, i64 pitch, const Real* inverse, Sum* out) {                            \
-    multiply<Value>(                                                                           \
-        lines, line_count, group, first_slab, stop_slab, first, count, m, pitch, inverse, out); \
-  }
-PRODUCT(scores_int8, signed char, float, float)
-PRODUCT(scores_int16, short, float, float)
-PRODUCT(scores_float32, float, float, float)
-PRODUCT(scores_float64, double, double, double)
-PRODUCT(loadings_int8, signed char, float, unsigned)
-PRODUCT(loadings_int16, short, float, unsigned)
-PRODUCT(loadings_float32, float, float, unsigned long long)
-PRODUCT(loadings_float64, double, double, unsigned long long)
+__device__ Runs of_column(const Line& line, int column) {
+  return Runs(line, column >> line.width_bits, column & line.targets - 1);
+}
 
-// Running sums of the lengths (slabs, targets) within each block of targets. A thread has a block.
-extern "C" __global__ void run_ends(
-    const unsigned short* lengths, i64 slabs, i64 targets, i64 blocks, i64 block, unsigned* ends) {
-  const i64 number = (i64)blockIdx.x * blockDim.x + threadIdx.x;
-  if (number >= slabs * blocks) return;
-  const i64 low = number % blocks * block, at = number / blocks * targets + low;
-  const int count = min(block, targets - low);
-  unsigned end = 0;
-#pragma unroll 16
-  for (int i = 0; i < count; i++) ends[at + i] = end += __ldg(lengths + at + i);
+// Add each task's lines to the loadings of its item, which counts from the column `first`.
+template <class Value, class Real, class Sum>
+__device__ __forceinline__ void loadings(
+    int m, unsigned pitch, const Line* lines, const Task* tasks, int count, int first,
+    const Real* inverse, Sum* out) {
+  const int LANES = 16 / sizeof(Value);
+  const int piece = blockIdx.y * blockDim.x + threadIdx.x, left = m - piece * LANES;
+  const int own = blockIdx.x * blockDim.y + threadIdx.y;
+  if (left <= 0 || own >= count) return;
+
+  const Task task = tasks[own];
+  Sum sums[LANES] = {};
+  for (int line = task.first; line < task.stop; line++) {
+    const Runs runs = of_column(lines[line], first + task.item);
+    add_runs<Value>(runs, 0, piece, pitch, __ldg(inverse + task.item), sums);
+  }
+  out += (i64)task.item * m + piece * LANES;
+#pragma unroll
+  for (int i = 0; i < LANES; i++) if (i < left && sums[i]) atomicAdd(out + i, sums[i]);
+}
+
+#define KERNEL extern "C" __global__ void __launch_bounds__(256, 3)
+#define SCORES(name, Value, Real)                                                    \
+  KERNEL name(i64 m, i64 pitch, const Line* lines, i64 first, i64 stop, Real* out) { \
+    scores<Value>(m, pitch, lines, first, stop, out);                                \
+  }
+#define LOADINGS(name, Value, Real, Sum)                                                    \
+  KERNEL name(i64 m, i64 pitch, const Line* lines, const Task* tasks, i64 count, i64 first, \
+              const Real* inverse, Sum* out) {                                              \
+    loadings<Value>(m, pitch, lines, tasks, count, first, inverse, out);                    \
+  }
+SCORES(scores_int8, signed char, float)
+SCORES(scores_int16, short, float)
+SCORES(scores_float32, float, float)
+SCORES(scores_float64, double, double)
+LOADINGS(loadings_int8, signed char, float, unsigned)
+LOADINGS(loadings_int16, short, float, unsigned)
+LOADINGS(loadings_float32, float, float, unsigned long long)
+LOADINGS(loadings_float64, double, double, unsigned long long)
+LOADINGS(loadings_exact, signed char, double, unsigned long long)
+
+// Each item's entries in all lines.
+KERNEL count_entries(const Line* lines, i64 line_count, i64 first, i64 count, i64* out) {
+  const int item = blockIdx.x * blockDim.x + threadIdx.x;
+  if (item >= count) return;
+  i64 entries = 0;
+#pragma unroll 8
+  for (int line = 0; line < line_count; line++) {
+    const Runs runs = of_column(lines[line], first + item);
+    entries += runs.stop(0) - runs.start(0) + runs.stop(1) - runs.start(1);
+  }
+  out[item] = entries;
 }

@@ -1,20 +1,30 @@
 """The products of a crowded shard, which reuse a slab of the dense side while the L2 cache has it.
 
-A slab is copied there a panel of columns at a time. Each run is summed in registers, scaled, and
-added to its target, after rounding if that holds integers.
+Some tiles are decoded into `lists`. Then the slab is copied into the cache a panel of columns at a
+time, and each target's runs are summed in registers, scaled, and added to the target, after
+rounding if that holds integers.
 
-A run's sum is exact if the dense side is int8, and the shard's values and the slab's scales are
-small multiples of their units. Otherwise it is one chain of fused multiply-adds.
+A run's sum is exact if the dense side is int8, and its entries' weights are small multiples of one
+unit. Otherwise it is one chain of fused multiply-adds. So under a weighting such as log1p, the
+usual entries are still summed as integers, and only the others take the chain.
 """
 
 import threading
 from collections.abc import Iterator, Sequence
 
 import numpy as np
-from numpy.typing import DTypeLike
 
-from farspan.kernels import compact
-from farspan.kernels.dots import HAS_QUADS, add_pair, add_quad, for_pairs, for_quads, pair_sums
+from farspan.kernels import compact, lists
+from farspan.kernels.dots import (
+    HAS_QUADS,
+    LIFT,
+    REGISTER_BYTES,
+    add_pair,
+    add_quad,
+    arranged,
+    lifted,
+    pair_sums,
+)
 from farspan.kernels.jit import (
     LINE_BYTES,
     Array,
@@ -26,16 +36,23 @@ from farspan.kernels.jit import (
     inlined,
     kernel,
 )
-from farspan.kernels.narrow import SLAB, Narrow, fixed_type, unit_of
+from farspan.kernels.lists import (
+    BOUNDS,
+    CHAIN,
+    QUADS,
+    SOURCE_STEP,
+    list_exact,
+    list_rounded,
+    weigh,
+)
+from farspan.kernels.narrow import SLAB, Narrow, fixed_type
 from farspan.kernels.records import like, row_bytes
-from farspan.kernels.runs import HOP, STEP, Crowded
-from farspan.kernels.values import multiple_at, size_bytes, whole_at
+from farspan.kernels.runs import ENTRIES, INDEX_FIELDS, OTHERS, OVERRUN, Crowded, slabs_of
 from farspan.kernels.vectors import (
     FLOAT32,
     FLOAT64,
     INT32,
     INT64,
-    UINT8,
     UINT16,
     array_at,
     blank,
@@ -46,113 +63,142 @@ from farspan.kernels.vectors import (
     prefetch,
     prefetch_to_l2,
     store,
-    word_at,
 )
 
 PANEL_BYTES = 128
 SHARING_ROWS = 2 * SLAB  # of scores, for each copy of a panel
-_PANEL_ROWS = SLAB + STEP * HOP  # padding reads past the slab, with a weight of 0
+PAIR_ENTRIES = 512  # whose sum fits int32
+_TURNED_ROWS = SLAB  # of the short shards that add to an item's sums while the L1 cache has those
+_TURNED_TARGETS = 32  # that the L1 cache has
 _HUGE_PAGE_BYTES = 2 << 20
+_MASKS = np.array([0, 0xFF, 0xFFFF, 0xFFFFFF, -1], np.int32)  # of so many bytes
 _thread = threading.local()
+
+# A line of the table through which one call reads all shards. It stands for some rows of one.
+_DATA, _TILES, _TILE_STRIDE, _ROWS, _WIDTH_BITS, _TABLE, _WEIGHT_LIMIT = range(7)
+_PLACES, _WORDS, _DENSE, _SCALE, _SOURCES, _ROW_BYTES = range(7, 13)
+
+Line = tuple[int, ...]
 
 
 def add_scores(shards: Sequence[tuple[Crowded, Array]], first: int, w: Narrow) -> None:
     """z += X[:, first : first + len(w)] @ w for each pair (X, z). Short shards share panels."""
-    batches: list[list[tuple[Crowded, int, Array]]] = [[]]
-    for shard, z in shards:
-        rest = shard._replace(
-            starts=shard.starts[first // SLAB :], lengths=shard.lengths[first // SLAB :]
-        )
-        for top in range(0, len(z), SLAB):
-            own = z[top : top + SLAB]
-            if sum(len(block[2]) for block in batches[-1]) + len(own) > SHARING_ROWS:
-                batches.append([])
-            batches[-1].append((rest, top, own))
-    for batch in batches:
-        table = np.array([[_line(shard, top, len(z), w) for shard, top, z in batch]])
-        parts = [block[2] for block in batch]
+    slabs = slice(first // SLAB, slabs_of(first + len(w.scale)))
+    blocks = [(x, top, z[top : top + SLAB]) for x, z in shards for top in range(0, len(z), SLAB)]
+    bounds = _groups([len(z) for _, _, z in blocks], SHARING_ROWS)
+    for group in map(slice, bounds, bounds[1:]):
+        lines = [(*_line(x, slabs, top), *_side(w, 0, len(w.scale))) for x, top, _ in blocks[group]]
+        parts = [z for _, _, z in blocks[group]]
         ones = np.ones(sum(map(len, parts)), parts[0].dtype)
-        sums = _zeros(table, like(w), len(ones), ones.dtype)
-        views = np.split(sums[:, : w.values.shape[1]], table[0, :-1, _COUNT].cumsum())
+        product = _Product(lines, [0, len(lines)], like(w), ones.dtype, turned=False)
+        sums = product.zeros(len(ones))
+        views = np.split(sums[:, : w.values.shape[1]], np.cumsum([*map(len, parts)])[:-1])
         for z, view in zip(parts, views, strict=True):
             view[:] = z
-        _multiply(table, like(w), 0, SLAB, ones, sums)
+        product.add(range(slabs.stop - slabs.start), ones, sums)
         for z, view in zip(parts, views, strict=True):
             z[:] = view
 
 
 class Loadings:
-    """The compact sums of rint(X[slab, strip].T @ z[slab] * inverse[:, None]) over all slabs."""
+    """The compact sums of rint(X[slab, strip].T @ z[slab] * inverse[:, None]) over all slabs.
 
-    def __init__(self, shards: Sequence[tuple[Crowded, Narrow]]) -> None:
+    If they are `exact`, each entry's weight is rounded instead. No tile is wider than a strip.
+    """
+
+    def __init__(self, shards: Sequence[tuple[Crowded, Narrow]], exact: bool) -> None:
         self._shards = shards  # whose addresses the table holds
-        self._table = np.array([[_line(shard, 0, SLAB, z)] for shard, z in shards])
-        self._width, self._like = int(shards[0][0].shape[2]), like(shards[0][1])
+        lines = [
+            (*_line(x, slice(0, None), top), *_side(z, top, SLAB))
+            for x, z in shards
+            for top in range(0, len(z.scale), SLAB)
+        ]
+        groups, dense = _groups([line[_ROWS] for line in lines], _TURNED_ROWS), like(shards[0][1])
+        self._m, self._fixed = dense.shape[1], fixed_type(dense, exact)
+        self._product = _Product(lines, groups, dense, np.dtype(self._fixed), turned=True)
+        self._strip_width, self._width = shards[0][0].shape[2:].tolist()
 
     def __call__(self, strip: int, inverse: Array) -> Iterator[list[Array]]:
-        block, m, fixed = min(self._width, SLAB), self._like.shape[1], fixed_type(self._like)
-        sizes, payload = np.empty(len(inverse), np.uint8), compact.room(len(inverse), m, fixed)
-        first, end = strip * self._width, 0
-        for low in range(0, len(inverse), block):
-            own = inverse[low : low + block]
-            sums = _zeros(self._table, self._like, len(own), fixed)
-            _multiply(self._table, self._like, first + low, block, own, sums)
-            end = compact.append_all(sums, m, sizes[low:], payload, end)
+        sizes, end = np.empty(len(inverse), np.uint8), 0
+        payload = compact.room(len(inverse), self._m, self._fixed)
+        for low in range(0, len(inverse), self._width):
+            own, tile = (
+                inverse[low:][: self._width],
+                (strip * self._strip_width + low) // self._width,
+            )
+            self._product.add(range(tile, tile + 1), own, sums := self._product.zeros(len(own)))
+            end = compact.append_all(sums, self._m, sizes[low:], payload, end)
         yield compact.finished(sizes, payload, end)
 
 
-def weight_limit(shard: Crowded) -> int:
-    """A slab is summed exactly if its scales are multiples of their unit by less than this.
-
-    Then a value times a scale fits int16, and a run's sum fits int32.
-    """
-    longest, largest = shard.shape[3:].tolist()
-    return int(min(1 << 15, (1 << 24) // longest) // largest) if largest else 0
-
-
-_STARTS, _BLOCKS, _LENGTHS, _TARGETS, _GAPS, _VALUES, _VALUE_BYTES = range(7)
-_UNIT, _WEIGHT_LIMIT, _DENSE, _SCALE, _SOURCES, _ROW_BYTES, _FIRST, _COUNT = range(7, 15)
-_CHAIN, _PAIRS, _QUADS = range(3)
+def _groups(sizes: list[int], most: int) -> list[int]:
+    """The bounds of groups of adjacent sizes that add up to `most` or less."""
+    bounds, total = [0], 0
+    for at, size in enumerate(sizes):
+        if (total := total + size) > most:
+            bounds.append(at)
+            total = size
+    return [*bounds, len(sizes)]
 
 
-def _line(shard: Crowded, first: int, count: int, dense: Narrow) -> tuple[int, ...]:
-    """A block of targets, in the table through which one call reads all shards."""
-    starts, lengths, gaps, values = shard[2:]
+def _line(shard: Crowded, across: slice, top: int) -> Line:
+    (rows, _, _, width), tiles = shard.shape.tolist(), shard.tiles[across, top // SLAB]
+    assert tiles.strides[1:] == (8,) and tiles.shape[1] == INDEX_FIELDS
+    most = tiles.max(axis=0)
     return (
-        *(address(starts), starts.shape[1], address(lengths), lengths.shape[1]),
-        *(address(gaps), address(values), size_bytes(values)),
-        *(address(shard.unit), weight_limit(shard), *map(address, dense), len(dense.scale)),
-        *(row_bytes(dense), first, count),
+        *(address(shard.data), address(tiles), tiles.strides[0]),
+        *(min(SLAB, rows - top), width.bit_length() - 1),
+        *(address(shard.table), lists.weight_limit(shard.table)),
+        *(most[ENTRIES] + most[OTHERS] + OVERRUN, most[ENTRIES] + OVERRUN),
     )
 
 
-def _zeros(table: Array, like: Array, targets: int, dtype: DTypeLike) -> Array:
-    """Sums for `_multiply`, with some spare columns."""
-    whole = like.dtype == np.int8 and table[..., _WEIGHT_LIMIT].any()
-    step = 64 if whole else min(32, PANEL_BYTES // like.itemsize)
-    sums = aligned(-(-like.shape[1] // step) * step * targets, dtype).reshape(targets, -1)
-    sums.fill(0)
-    return sums
+def _side(dense: Narrow, first: int, count: int) -> Line:
+    values, scale = dense.values[first:], dense.scale[first : first + count]
+    return address(values), address(scale), len(scale), row_bytes(dense)
 
 
-def _multiply(
-    table: Array, like: Array, first: int, block: int, inverse: Array, sums: Array
-) -> None:
-    """Add to the sums of the targets from `first` on, which come in blocks of `block`.
+class _Product:
+    """Groups of lines. A group's lines share the dense side, or if `turned` they share the sums."""
 
-    The table has groups of lines. A group has one dense side, and its lines share out the sums.
-    """
-    width, most = sums.shape[1], PANEL_BYTES // like.itemsize
-    if not hasattr(_thread, "scratch"):
-        # Inside one huge page, a panel needs one TLB entry and spreads evenly over the cache.
-        _thread.scratch = aligned(_HUGE_PAGE_BYTES, np.uint8, _HUGE_PAGE_BYTES)
-    scratch = _thread.scratch.view(like.dtype), np.zeros(_PANEL_ROWS, np.int16)
-    fixed = np.empty(0, fixed_type(like))
-    out = address(sums), width, fixed, sums.dtype.kind == "i"
-    for low in range(0, width, most):
-        lanes = min(most, width - low)
-        run = _kernel(lanes, like.dtype == np.int8 and lanes % 64 == 0)
-        run(table, like, low, first, block, inverse, *scratch, *out)
+    def __init__(
+        self, lines: list[Line], groups: list[int], dense: Array, dtype: np.dtype, turned: bool
+    ) -> None:
+        self._table, self._groups = np.array(lines, np.int64), np.array(groups, np.int64)
+        self._dense, self._dtype, self._turned = dense, dtype, turned
+        self._lanes = _lanes(dense.shape[1], dense.itemsize)
+        self._places = int(self._table[:, _PLACES].max())
+        self._entries = int(np.add.reduceat(self._table[:, _WORDS], groups[:-1]).max())
+        self._lines = int(np.diff(groups).max())
+
+    def zeros(self, targets: int) -> Array:
+        """Sums for `add`, with some spare columns."""
+        width = -(-self._dense.shape[1] // self._lanes) * self._lanes
+        sums = aligned(width * targets, self._dtype).reshape(targets, width)
+        sums.fill(0)
+        return sums
+
+    def add(self, tiles: range, inverse: Array, sums: Array) -> None:
+        """Add the products of these tiles of every line."""
+        if not hasattr(_thread, "panel"):
+            # Inside one huge page, a panel needs one TLB entry and spreads evenly over the cache.
+            _thread.panel = aligned(_HUGE_PAGE_BYTES, np.uint8, _HUGE_PAGE_BYTES)
+        words = aligned(self._entries * inverse.itemsize // 2, np.int32)
+        bounds, count = np.empty((self._lines, 2, BOUNDS), np.int32), (self._lines, 2)
+        out = words, words.view(inverse.dtype), bounds, np.empty(count, np.int64), np.empty(count)
+        scratch = np.empty(SLAB, np.int32), np.empty(self._places, np.int32), out
+        whole = self._dense.dtype == np.int8
+        run = _kernel(self._lanes, whole, whole and sums.dtype == np.int64)
+        panel, m = _thread.panel.view(self._dense.dtype), self._dense.shape[1]
+        work = self._table, self._groups, tiles.start, tiles.stop, self._turned
+        fixed = np.empty(0, sums.dtype if self._turned else fixed_type(panel))
+        run(*work, m, panel, *scratch, inverse, address(sums), sums.shape[1], fixed)
+
+
+def _lanes(m: int, item_bytes: int) -> int:
+    """The columns of a panel. Their sums must fit the registers, and few should be spare."""
+    most = min(PANEL_BYTES // item_bytes, 2 * REGISTER_BYTES)
+    return min(most, 32 if m <= 32 else 64 if m <= 64 or 128 < m <= 192 else 128)
 
 
 @inlined
@@ -161,164 +207,173 @@ def _fetch(dense: Array, offset: int, lanes: int) -> None:
         prefetch_to_l2(dense, offset + at)
 
 
-@inlined
-def _weight(gaps: Array, values: int, size: int, entry: int) -> int:
-    return whole_at(values, size, entry) if size else int(element(gaps, entry) != HOP)
-
-
-@inlined
-def _weigh(scale: Array, count: int, weights: Array) -> tuple[float, float, int]:
-    """`unit_of` the scales, and the bits that any multiple has. It stores those that fit."""
-    unit, largest = unit_of(scale, count)
-    signs = 0
-    for source in range(count if largest < 1 << 15 else 0):
-        weights[source] = element(scale, source) * np.float32(1 / unit)
-        signs |= weights[source]
-    return unit, largest, signs
-
-
 @family
-def _kernel(lanes: int, whole: bool) -> Compiled:
-    """`whole` says whether the dense side allows exact sums. Quads are only faster than pairs."""
-    has_quads = whole and HAS_QUADS
+def _kernel(lanes: int, whole: bool, exact: bool) -> Compiled:
+    """`whole` says that the dense side is int8. Quads are only faster than pairs."""
+    pitch, lift = lanes // SOURCE_STEP, LIFT if whole else 1.0
+    quads = int(whole and HAS_QUADS and not exact)
 
     @kernel
     def run(
         table: Array,
-        like: Array,
-        low: int,
-        first: int,
-        block: int,
+        groups: Array,
+        first_tile: int,
+        stop_tile: int,
+        turned: bool,
+        m: int,
+        panels: Array,
+        words: Array,
+        places: Array,
+        out: tuple[Array, Array, Array, Array, Array],
         inverse: Array,
-        panel: Array,
-        weights: Array,
-        out: int,
+        sums: int,
         width: int,
         fixed: Array,
-        rounded: bool,
     ) -> None:
-        m = like.shape[1]
-        reals, integers = array_at(out, inverse), array_at(out, fixed)
-        out_bytes = item_bytes(fixed) if rounded else item_bytes(inverse)
-        for number, group in enumerate(table):
-            side = group[0]
-            dense, stride = array_at(side[_DENSE], panel), side[_ROW_BYTES] // item_bytes(like)
-            for top in range(0, side[_SOURCES], SLAB):
-                sources, slab = min(SLAB, side[_SOURCES] - top), top // SLAB
-                scale = array_at(side[_SCALE] + 4 * top, FLOAT32)
-                step, largest, signs = (
-                    _weigh(scale, sources, weights) if whole else (1.0, np.inf, 0)
-                )
-                later = array_at(side[_DENSE] + (top + SLAB) * side[_ROW_BYTES], panel)
-                if top + SLAB >= side[_SOURCES]:
-                    later = array_at(table[min(number + 1, len(table) - 1), 0, _DENSE], panel)
+        entries, floats, all_bounds, kinds, units = out
+        halves = array_at(entries.ctypes.data, UINT16)
+        reals, integers = array_at(sums, floats), array_at(sums, fixed)
+        sum_bytes = item_bytes(fixed) if turned else item_bytes(floats)
+        for step in range((stop_tile - first_tile) * (len(groups) - 1)):
+            across, number = first_tile + step // (len(groups) - 1), step % (len(groups) - 1)
+            group = table[groups[number] : groups[number + 1]]
+            top, end, weighed = 0 if turned else across * SLAB, 0, (1.0, np.inf, False)
+            for own, line in enumerate(group):
+                tile = array_at(line[_TILES] + across * line[_TILE_STRIDE], INT64)
+                shape = line[_ROWS], len(inverse) if turned else line[_ROWS], line[_WIDTH_BITS]
+                values, data = array_at(line[_TABLE], FLOAT64), line[_DATA]
+                scale, limit = array_at(line[_SCALE] + 4 * top, FLOAT32), line[_WEIGHT_LIMIT]
+                to = entries, floats, all_bounds[own], kinds[own], units[own]
+                if exact:
+                    end = list_exact(tile, data, shape, values, scale, inverse, places, to, end)
+                else:
+                    if whole and (turned or not own):
+                        weighed = weigh(scale, min(SLAB, line[_SOURCES] - top), words)
+                    dense = scale, weighed, words
+                    end = list_rounded(
+                        tile, data, shape, turned, values, limit, *dense, places, to, end
+                    )
 
-                arranged, high = -1, 0
-                for place, line in enumerate(group):
-                    gaps, wide_gaps = array_at(line[_GAPS], UINT8), array_at(line[_GAPS], UINT16)
-                    values, size = line[_VALUES], line[_VALUE_BYTES]
-                    unit, loop = array_at(line[_UNIT], FLOAT64)[0], _CHAIN
-                    if whole and largest < line[_WEIGHT_LIMIT]:
-                        unit *= step
-                        loop = _QUADS if has_quads and size == 0 and 0 <= signs < 256 else _PAIRS
-                    if loop != arranged:
-                        arranged = loop
-                        for source in range(sources):
-                            at = (top + source) * stride + low
-                            _fetch(dense, at + 16 * stride, lanes)
-                            if at + lanes <= (side[_SOURCES] - 1) * stride + m:
-                                row = load_lanes(dense, at, lanes)
-                            else:
-                                for lane in range(min(lanes, m - low)):
-                                    panel[source * lanes + lane] = element(dense, at + lane)
-                                row = load_lanes(panel, source * lanes, lanes)
-                            if whole and loop != _CHAIN:
-                                row = for_quads(row) if loop == _QUADS else for_pairs(row)
-                            store(panel, source * lanes, row)
+            targets = len(inverse) if turned else SLAB
+            together = _TURNED_TARGETS if turned and len(group) > 1 else SLAB
+            for low in range(0, width, lanes):
+                filled = 0
+                for line in group[: len(group) if turned else 1]:
+                    side, stride = array_at(line[_DENSE], panels), line[_ROW_BYTES]
+                    stride //= item_bytes(panels)
+                    for source in range(top, min(top + SLAB, line[_SOURCES])):
+                        at = source * stride + low
+                        _fetch(side, at + 16 * stride, lanes)
+                        if at + lanes <= (line[_SOURCES] - 1) * stride + m:
+                            row = load_lanes(side, at, lanes)
+                        else:
+                            for lane in range(min(lanes, m - low)):
+                                panels[filled + lane] = element(side, at + lane)
+                            row = load_lanes(panels, filled, lanes)
+                        if whole:
+                            row = arranged(row, quads)
+                        store(panels, filled, row)
+                        filled += lanes
 
-                    start, targets = first + line[_FIRST], min(line[_COUNT], len(inverse))
-                    lengths = array_at(line[_LENGTHS] + 2 * (slab * line[_TARGETS] + start), UINT16)
-                    starts = array_at(line[_STARTS] + 8 * slab * line[_BLOCKS], INT64)
-                    entry, fetched = element(starts, start // block), 0
-                    each = (sources << 16) // targets if place == len(group) - 1 else 0
-                    for run in range(targets):
-                        while fetched << 16 < each * (run + 1):
-                            _fetch(later, fetched * stride + low, lanes)
-                            fetched += 1
-                        target, high = high, high + 1
-                        to = target * width + low
-                        coming = array_at(out + (to + 2 * width) * out_bytes, UINT8)
-                        for at in range(0, 4 * lanes, LINE_BYTES):
-                            prefetch(coming, at)
-                        stop, source = entry + element(lengths, run), 0
-                        if entry == stop:
-                            continue
-
-                        total = blank(inverse, lanes)
-                        if has_quads and loop == _QUADS:
-                            exact = blank(INT32, lanes)
-                            while entry < stop:
-                                a = source + element(gaps, entry)
-                                b = a + element(gaps, entry + 1)
-                                c = b + element(gaps, entry + 2)
-                                source = c + element(gaps, entry + 3)
-                                four = element(weights, a) | element(weights, b) << 8
-                                four |= element(weights, c) << 16 | element(weights, source) << 24
-                                exact = add_quad(
-                                    exact,
-                                    load_lanes(panel, a * lanes, lanes),
-                                    load_lanes(panel, b * lanes, lanes),
-                                    load_lanes(panel, c * lanes, lanes),
-                                    load_lanes(panel, source * lanes, lanes),
-                                    four,
-                                    word_at(gaps, entry),
-                                )
-                                entry += 4
-                            total = converted(exact, inverse)
-                        elif whole and loop == _PAIRS:
-                            exact, weight = blank(INT32, lanes), 0
-                            while entry < stop:
-                                a = source + element(gaps, entry)
-                                source = a + element(gaps, entry + 1)
-                                one = element(weights, a) * _weight(gaps, values, size, entry)
-                                two = element(weights, source) * _weight(
-                                    gaps, values, size, entry + 1
-                                )
-                                exact = add_pair(
-                                    exact,
-                                    load_lanes(panel, a * lanes, lanes),
-                                    load_lanes(panel, source * lanes, lanes),
-                                    one & 0xFFFF | two << 16,
-                                )
-                                weight += one + two
-                                entry += 2
-                            total = converted(pair_sums(exact, weight), inverse)
-                        elif size >= 4:
-                            while entry < stop:
-                                source += element(wide_gaps, entry)
-                                if size == 4:
-                                    factor = multiple_at(values, 4, entry) * element(scale, source)
+                for first in range(0, targets, together):
+                    above = 0
+                    for own, line in enumerate(group):
+                        panel = panels[above * lanes if turned else 0 :]
+                        offset, above = 0 if turned else above, above + line[_ROWS]
+                        count = targets if turned else line[_ROWS]
+                        bounds, own_kinds, own_units = all_bounds[own], kinds[own], units[own]
+                        for target in range(first, min(first + together, count)):
+                            at = (offset + target) * width + low
+                            coming = array_at(sums + (at + 2 * width) * sum_bytes, INT32)
+                            for lane in range(0, lanes * (1 + exact), LINE_BYTES // 4):
+                                prefetch(coming, lane)
+                            total, found = blank(floats, lanes), False
+                            for part in range(1 if exact else 2):
+                                entry = np.int64(element(bounds[part], target))
+                                stop = np.int64(element(bounds[part], target + 1))
+                                if entry == stop:
+                                    continue
+                                found, kind, unit = True, own_kinds[part], own_units[part] * lift
+                                if quads and kind == QUADS:
+                                    sum32 = blank(INT32, lanes)
+                                    while entry < stop:
+                                        half = 2 * entry
+                                        sum32 = add_quad(
+                                            sum32,
+                                            load_lanes(panel, element(halves, half) * pitch, lanes),
+                                            load_lanes(
+                                                panel, element(halves, half + 2) * pitch, lanes
+                                            ),
+                                            load_lanes(
+                                                panel, element(halves, half + 4) * pitch, lanes
+                                            ),
+                                            load_lanes(
+                                                panel, element(halves, half + 6) * pitch, lanes
+                                            ),
+                                            load_lanes(entries, entry, 4),
+                                            element(_MASKS, min(stop - entry, 4)),
+                                        )
+                                        entry += 4
+                                    total = multiply_add(
+                                        unit, converted(sum32, floats), blank(floats, lanes)
+                                    )
+                                elif whole and (exact or kind != CHAIN):
+                                    while entry < stop:
+                                        last = min(
+                                            stop, entry + (SLAB if kind == QUADS else PAIR_ENTRIES)
+                                        )
+                                        sum32, weight = blank(INT32, lanes), 0
+                                        while entry < last:
+                                            half, both = 2 * entry, entry + 1 < last
+                                            sum32 = add_pair(
+                                                sum32,
+                                                load_lanes(
+                                                    panel, element(halves, half) * pitch, lanes
+                                                ),
+                                                load_lanes(
+                                                    panel, element(halves, half + 2) * pitch, lanes
+                                                ),
+                                                load_lanes(entries, entry, 2),
+                                                element(_MASKS, 2 + 2 * both),
+                                                quads,
+                                            )
+                                            weight += element(entries, entry) >> 16
+                                            weight += (element(entries, entry + 1) >> 16) * both
+                                            entry += 2
+                                        sum32 = pair_sums(sum32, weight, quads)
+                                        if exact:
+                                            more = converted(sum32, fixed)
+                                            store(
+                                                integers, at, load_lanes(integers, at, lanes) + more
+                                            )
+                                        else:
+                                            total = multiply_add(
+                                                unit, converted(sum32, floats), total
+                                            )
                                 else:
-                                    factor = multiple_at(values, 8, entry) * element(scale, source)
-                                row = load_lanes(panel, source * lanes, lanes)
-                                total = multiply_add(factor, converted(row, inverse), total)
-                                entry += 1
-                        else:
-                            while entry < stop:
-                                source = min(source + element(gaps, entry), sources - 1)
-                                factor = _weight(gaps, values, size, entry) * element(scale, source)
-                                row = load_lanes(panel, source * lanes, lanes)
-                                total = multiply_add(factor, converted(row, inverse), total)
-                                entry += 1
-
-                        total = total * (unit * inverse[target])
-                        if rounded:
-                            store(
-                                integers,
-                                to,
-                                load_lanes(integers, to, lanes) + converted(total, fixed),
-                            )
-                        else:
-                            store(reals, to, load_lanes(reals, to, lanes) + total)
+                                    while entry < stop:
+                                        row = load_lanes(
+                                            panel, element(entries, entry) * pitch, lanes
+                                        )
+                                        factor = array_at(entries.ctypes.data + 4 * entry, floats)[
+                                            1
+                                        ]
+                                        if whole:
+                                            total = multiply_add(
+                                                factor, converted(lifted(row, quads), floats), total
+                                            )
+                                        else:
+                                            total = multiply_add(
+                                                factor, converted(row, floats), total
+                                            )
+                                        entry += item_bytes(floats) // 2
+                            if exact or not found:
+                                continue
+                            total = total * (element(inverse, offset + target) * (1 / lift))
+                            if turned:
+                                more = converted(total, fixed)
+                                store(integers, at, load_lanes(integers, at, lanes) + more)
+                            else:
+                                store(reals, at, load_lanes(reals, at, lanes) + total)
 
     return run

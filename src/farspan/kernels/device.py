@@ -38,12 +38,12 @@ class Device:
             if isinstance(x, Thin):
                 thin.add_scores(x, first, w, z)
 
-    def loadings(self, shards: Sequence[tuple[Shard, Narrow]]) -> OfStrip:
+    def loadings(self, shards: Sequence[tuple[Shard, Narrow]], exact: bool) -> OfStrip:
         """The compact sum of the rounded parts of X[:, strip].T @ z * inverse[:, None]."""
         thins = [(x, in_place(z)) for x, z in shards if isinstance(x, Thin)]
         crowds = [(x, in_place(z)) for x, z in shards if isinstance(x, Crowded)]
-        kinds: list[Terms] = [thin.Loadings(thins)] if thins else []
-        kinds += [self._crowded_loadings(crowds)] if crowds else []
+        kinds: list[Terms] = [thin.Loadings(thins, exact)] if thins else []
+        kinds += [self._crowded_loadings(crowds, exact)] if crowds else []
         like = shards[0][1].values
 
         def of_strip(strip: int, inverse: Array) -> list[Array]:
@@ -51,7 +51,7 @@ class Device:
             first, second = next(parts), next(parts, None)
             if second is None:
                 return first
-            total = np.zeros((len(inverse), like.shape[1]), fixed_type(like))
+            total = np.zeros((len(inverse), like.shape[1]), fixed_type(like, exact))
             for part in chain([first, second], parts):
                 compact.add(total, part)
             return compact.of(total, like.shape[1])
@@ -63,8 +63,8 @@ class Device:
     ) -> None:
         crowded.add_scores(shards, first, w)
 
-    def _crowded_loadings(self, shards: Sequence[tuple[Crowded, Narrow]]) -> Terms:
-        return crowded.Loadings(shards)
+    def _crowded_loadings(self, shards: Sequence[tuple[Crowded, Narrow]], exact: bool) -> Terms:
+        return crowded.Loadings(shards, exact)
 
 
 CPU = Device()

@@ -1,7 +1,8 @@
-"""Exact sums of int8 vectors times whole weights, two or four vectors at a time.
+"""Sums of int8 vectors times weights: exact ones, of two or four vectors at a time, and floats.
 
-Both interleave their operands as x86 does, within blocks of 16 bytes. `for_pairs` and `for_quads`
-arrange a vector beforehand, so that the sums come out in its own order.
+All interleave their operands as x86 does, within blocks of 16 bytes. `arranged` orders a vector
+beforehand, so that the sums come out in its own order. Weights come as the high halves of the
+32-bit words of a list, and a mask of four bytes leaves out those that lie past a run's end.
 """
 
 from typing import Any
@@ -11,13 +12,16 @@ from llvmlite import ir
 from numba import types
 from numba.core.registry import cpu_target
 
-from farspan.kernels.jit import Array, Compiled
+from farspan.kernels.jit import Array
 from farspan.kernels.vectors import Vector, call_llvm, joined, operation, shuffled, split, spread
 
-HAS_QUADS = "+avx512vnni" in cpu_target.target_context.codegen().magic_tuple()[2].split(",")
-BIAS = 128  # that `for_pairs` adds to the low byte of each word
+FEATURES = cpu_target.target_context.codegen().magic_tuple()[2].split(",")
+HAS_QUADS = "+avx512vnni" in FEATURES or "+avxvnni" in FEATURES
+REGISTER_BYTES = 64 if "+avx512bw" in FEATURES else 32
+LIFT = 2.0**24  # by which `lifted` multiplies
 
-_I8, _I16, _I32 = (ir.IntType(bits) for bits in (8, 16, 32))
+_BIAS = 128  # that pairs need in the low byte of each word
+_I8, _I16, _I32, _I64 = (ir.IntType(bits) for bits in (8, 16, 32, 64))
 
 
 def _unpacked(count: int, size_bytes: int, high: int) -> Array:
@@ -26,87 +30,129 @@ def _unpacked(count: int, size_bytes: int, high: int) -> Array:
     return np.stack([first, first + count], axis=1).ravel()
 
 
+def _cast(builder: Any, value: Any, kind: Any) -> Any:
+    count = value.type.count * value.type.element.width // kind.width
+    return builder.bitcast(value, ir.VectorType(kind, count))
+
+
 def _unpack(builder: Any, a: Any, b: Any, kind: Any) -> list[Any]:
-    count = a.type.count * a.type.element.width // kind.width
-    a, b = (builder.bitcast(value, ir.VectorType(kind, count)) for value in (a, b))
-    return [shuffled(builder, a, b, _unpacked(count, kind.width // 8, high)) for high in (0, 1)]
+    a, b = _cast(builder, a, kind), _cast(builder, b, kind)
+    orders = (_unpacked(a.type.count, kind.width // 8, high) for high in (0, 1))
+    return [shuffled(builder, a, b, order) for order in orders]
 
 
-def _arranger(sources: Array, bias: int) -> Compiled:
-    """`sources` names the byte, out of 64, that each lane of the sums is taken from."""
-
-    def typer(_: Any, vector: Any) -> Any:
-        def build(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
-            order = np.add.outer(np.arange(0, vector.lanes, 64), np.argsort(sources)).ravel()
-            value = shuffled(builder, arguments[0], arguments[0], order)
-            return builder.xor(value, value.type([-bias, 0] * (vector.lanes // 2)))
-
-        return vector(vector), build
-
-    return operation(typer)
+def _block(lanes: int) -> int:
+    return min(lanes, REGISTER_BYTES)
 
 
-_WORDS = np.r_[_unpacked(32, 2, 0)[::2], _unpacked(32, 2, 1)[::2]]
-for_pairs = _arranger(np.r_[2 * _WORDS, 2 * _WORDS + 1], BIAS)
-for_quads = _arranger(np.arange(64).reshape(4, 4, 4).transpose(1, 0, 2).ravel(), 0)
+def _sources(lanes: int, quads: bool) -> Array:
+    """The byte that each lane of the sums of quads, or of pairs, is taken from."""
+    block = _block(lanes)
+    words = np.r_[_unpacked(block // 2, 2, 0)[::2], _unpacked(block // 2, 2, 1)[::2]]
+    of_quads = np.arange(block).reshape(-1, 4, 4).transpose(1, 0, 2).ravel()
+    own = of_quads if quads else np.r_[2 * words, 2 * words + 1]
+    return np.add.outer(np.arange(0, lanes, block), own).ravel()
+
+
+def _flip_bias(builder: Any, value: Any, wanted: bool) -> Any:
+    return builder.xor(value, value.type([-_BIAS * wanted, 0] * (value.type.count // 2)))
+
+
+def _weights(builder: Any, words: Any, mask: Any, chosen: list[int], block: int) -> Any:
+    """Four chosen bytes of the words, masked, in every 32-bit lane."""
+    count = words.type.count
+    words = _cast(builder, shuffled(builder, words, words, np.arange(block // 4) % count), _I8)
+    order = np.add.outer(np.arange(block // 4) // 4 * 16, chosen).ravel()
+    own = _cast(builder, shuffled(builder, words, words, order), _I32)
+    return builder.and_(own, spread(builder, mask, block // 4))
 
 
 @operation
-def add_quad(_: Any, total: Any, a: Any, b: Any, c: Any, d: Any, weights: Any, marks: Any) -> Any:
-    """total + the four vectors times the four unsigned bytes of `weights`. Needs `HAS_QUADS`.
-
-    A vector is left out if its byte of `marks` is 255.
-    """
+def arranged(_: Any, vector: Any, quads: Any) -> Any:
+    """An int8 vector as it suits quads, or else pairs. Pairs and `lifted` take either form."""
 
     def build(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
-        words, block, terms = ir.VectorType(_I32, 16), ir.VectorType(_I8, 64), []
-        factors, marks = (builder.bitcast(spread(builder, v, 16), block) for v in arguments[5:])
-        marked = builder.icmp_signed("==", marks, block([-1] * 64))
-        factors = builder.bitcast(builder.select(marked, block(None), factors), words)
-        for a, b, c, d in zip(*(split(builder, v, 64) for v in arguments[1:5]), strict=True):
+        order = np.argsort(_sources(vector.lanes, quads.literal_value))
+        value = shuffled(builder, arguments[0], arguments[0], order)
+        return _flip_bias(builder, value, not quads.literal_value)
+
+    return vector(vector, quads), build
+
+
+@operation
+def lifted(_: Any, vector: Any, quads: Any) -> Any:
+    """An arranged vector times `LIFT`, as int32. Each byte only moves to the top of its lane."""
+
+    def build(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        value, block = arguments[0], _block(vector.lanes)
+        order = np.full((4, block // 4, 4), block)
+        order[..., 3] = _sources(block, quads.literal_value).reshape(4, -1)
+        blocks = split(builder, _flip_bias(builder, value, not quads.literal_value), block)
+        parts = [shuffled(builder, b, b.type(None), own.ravel()) for b in blocks for own in order]
+        return joined(builder, [_cast(builder, part, _I32) for part in parts])
+
+    return Vector(types.int32, vector.lanes)(vector, quads), build
+
+
+@operation
+def add_quad(_: Any, total: Any, a: Any, b: Any, c: Any, d: Any, words: Any, mask: Any) -> Any:
+    """total + the four vectors times four weights from 0 to 255. Needs `HAS_QUADS`."""
+
+    def build(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        block, terms = _block(total.lanes), []
+        factors = _weights(builder, arguments[5], arguments[6], [2, 6, 10, 14], block)
+        for a, b, c, d in zip(*(split(builder, v, block) for v in arguments[1:5]), strict=True):
             for pair in zip(_unpack(builder, a, b, _I8), _unpack(builder, c, d, _I8), strict=True):
                 terms += _unpack(builder, pair[0], pair[1], _I16)
-        name = "llvm.x86.avx512.vpdpbusd.512"
-        sums = zip(split(builder, arguments[0], 16), terms, strict=True)
+        name = f"llvm.x86.avx512.vpdpbusd.{8 * block}"
+        sums = zip(split(builder, arguments[0], block // 4), terms, strict=True)
         parts = [
-            call_llvm(builder, name, words, s, factors, builder.bitcast(t, words)) for s, t in sums
+            call_llvm(builder, name, s.type, s, factors, _cast(builder, t, _I32)) for s, t in sums
         ]
         return joined(builder, parts)
 
-    return total(total, a, b, c, d, types.uint32, types.uint32), build
+    return total(total, a, b, c, d, words, types.int32), build
+
+
+def _add_adjacent(builder: Any, a: Any, b: Any) -> Any:
+    """x86's pmaddwd: the products of 16-bit lanes, added in twos."""
+    wide = ir.VectorType(_I32, a.type.count)
+    terms = builder.mul(builder.sext(a, wide), builder.sext(b, wide))
+    return builder.add(*(shuffled(builder, terms, terms, range(i, wide.count, 2)) for i in (0, 1)))
 
 
 @operation
-def add_pair(_: Any, total: Any, a: Any, b: Any, weights: Any) -> Any:
-    """total + the two vectors times the two signed halves of `weights`, pending `pair_sums`.
+def add_pair(_: Any, total: Any, a: Any, b: Any, words: Any, mask: Any, quads: Any) -> Any:
+    """total + the two vectors times two int16 weights, pending `pair_sums`.
 
     Two bytes share a word, and are never separated: the sums are of words and of high bytes.
     """
 
     def build(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
-        wide, words = ir.VectorType(_I32, 32), ir.VectorType(_I16, 32)
-        factors = builder.sext(builder.bitcast(spread(builder, arguments[3], 16), words), wide)
-        parts = []
-        for a, b in zip(*(split(builder, v, 64) for v in arguments[1:3]), strict=True):
+        block, parts = _block(total.lanes), []
+        factors = _weights(builder, arguments[3], arguments[4], [2, 3, 6, 7], block)
+        rows = (_flip_bias(builder, row, quads.literal_value) for row in arguments[1:3])
+        for a, b in zip(*(split(builder, row, block) for row in rows), strict=True):
             pairs = _unpack(builder, a, b, _I16)
-            for pair in (*pairs, *(builder.ashr(pair, words([8] * 32)) for pair in pairs)):
-                terms = builder.mul(builder.sext(pair, wide), factors)
-                even, odd = (shuffled(builder, terms, terms, range(low, 32, 2)) for low in (0, 1))
-                parts.append(builder.add(even, odd))
+            pairs += [builder.ashr(pair, pair.type([8] * (block // 2))) for pair in pairs]
+            parts += [_add_adjacent(builder, p, _cast(builder, factors, _I16)) for p in pairs]
         return builder.add(arguments[0], joined(builder, parts))
 
-    return total(total, a, b, types.uint32), build
+    return total(total, a, b, words, types.int32, quads), build
 
 
 @operation
-def pair_sums(_: Any, total: Any, weight: Any) -> Any:
+def pair_sums(_: Any, total: Any, weight: Any, quads: Any) -> Any:
     """The true sums, from `add_pair`'s and the sum of all weights. What wrapped cancels."""
 
     def build(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
-        parts, bias = split(builder, arguments[0], 32), builder.mul(arguments[1], _I32(BIAS))
+        half = _block(total.lanes) // 2
+        parts, bias = split(builder, arguments[0], half), builder.mul(arguments[1], _I32(_BIAS))
         for low in range(0, len(parts), 2):
-            high = builder.shl(parts[low + 1], parts[low].type([8] * 32))
-            parts[low] = builder.sub(builder.sub(parts[low], high), spread(builder, bias, 32))
-        return joined(builder, parts)
+            high = builder.shl(parts[low + 1], parts[low].type([8] * half))
+            parts[low] = builder.sub(builder.sub(parts[low], high), spread(builder, bias, half))
+        order = np.argsort(_sources(2 * half, quads=False))[_sources(2 * half, quads.literal_value)]
+        blocks = zip(parts[::2], parts[1::2], strict=True)
+        return joined(builder, [shuffled(builder, low, high, order) for low, high in blocks])
 
-    return Vector(types.int32, total.lanes)(total, types.int32), build
+    return Vector(types.int32, total.lanes)(total, types.int32, quads), build

@@ -2,75 +2,137 @@
 
 import threading
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from typing import Generic, TypeVar
 
 import numpy as np
 
 from farspan.kernels.card import Card
-from farspan.kernels.crowded import weight_limit
-from farspan.kernels.jit import Array, frozen
-from farspan.kernels.narrow import SLAB, Narrow, common_unit
-from farspan.kernels.runs import Crowded, slabs_of
-from farspan.kernels.values import size_bytes
+from farspan.kernels.jit import Array, address, frozen, kernel
+from farspan.kernels.lists import (
+    claim,
+    close_runs,
+    count_columns,
+    open_runs,
+    split_places,
+    weigh,
+    weight_limit,
+)
+from farspan.kernels.narrow import SLAB, Narrow
+from farspan.kernels.runs import (
+    ENTRIES,
+    OTHERS,
+    OVERRUN,
+    VALUE_BYTES,
+    Crowded,
+    code_at,
+    sections,
+    slabs_of,
+)
+from farspan.kernels.vectors import UINT16, array_at
 
 PIECE_BYTES = 16  # of a dense row, for each thread
 _SECTOR_BYTES = 32  # the least that the card's caches fetch
-_WARP = 32
 
 T = TypeVar("T")
 Line = tuple[int, ...]
 
 
 class Runs:
-    """A `Crowded` whose targets come in blocks of `block`.
+    """A `Crowded`, decoded for one product: the runs of `lists`, with sources as uint16."""
 
-    Threads start anywhere, so in place of its length each run has its end within its block.
-    """
+    def __init__(self, card: Card, shard: Crowded, turned: bool) -> None:
+        (rows, _, _, width), self._table = shard.shape.tolist(), card.copy_of(shard.table)
+        size, bits, limit = _value_words(shard), width.bit_length() - 1, weight_limit(shard.table)
+        self._blocks = []
+        for top in range(0, rows, SLAB):
+            tiles, own_rows = frozen(shard.tiles[:, top // SLAB]), min(SLAB, rows - top)
+            counts, targets = tiles[:, [ENTRIES, OTHERS]], width if turned else own_rows
+            starts, (entries, others) = frozen(counts.cumsum(axis=0) - counts), counts.sum(axis=0)
+            bounds = np.zeros((len(tiles), 2, targets + 1), np.int32)
+            out = starts, bounds, np.empty(entries, np.uint16), np.empty(others * size, np.uint16)
+            places = np.empty(counts.sum(axis=1).max() + OVERRUN, np.int32)
+            _list(tiles, address(shard.data), own_rows, bits, turned, size, places, *out)
+            fields = self._table.ptr, 2 * size, targets, bits, limit
+            self._blocks.append((list(map(card.copy_of, out)), fields))
 
-    def __init__(self, card: Card, shard: Crowded, block: int) -> None:
-        slabs, self.targets = shard.lengths.shape
-        self._blocks = shard.starts.shape[1]
-        self._starts, lengths, self._gaps, self._values = map(card.copy_of, shard[2:])
-        self._ends = card.empty(4 * shard.lengths.size)
-        if shard.starts.size:
-            grid, shape = -(-shard.starts.size // _WARP), (slabs, self.targets, self._blocks, block)
-            card.run("run_ends", (grid,), (_WARP,), lengths.ptr, *shape, self._ends.ptr)
-        self._fields = (
-            *(self._gaps.ptr, self._values.ptr, size_bytes(shard.values)),
-            *(self._blocks, block.bit_length() - 1, self.targets),
-            *(int(shard.unit.view(np.int64)[0]), weight_limit(shard)),
-        )
+    def lines(self) -> list[Line]:
+        """The first fields of a `Line` of crowded.cu, for each slab of rows."""
+        return [(*(own.ptr for own in memory), *fields) for memory, fields in self._blocks]
 
-    def line(self, dense: "Dense", first_slab: int = 0, first_sum: int = 0) -> Line:
-        """A `Line` of crowded.cu, for a dense side that begins at one of the slabs."""
-        starts = self._starts.ptr + 8 * first_slab * self._blocks
-        ends = self._ends.ptr + 4 * first_slab * self.targets
-        return starts, ends, *self._fields, *dense.fields, first_sum
+
+def _value_words(shard: Crowded) -> int:
+    return int(shard.tiles[..., VALUE_BYTES].max(initial=2)) // 2
 
 
 def bytes_on_card(shard: Crowded) -> int:
-    return sum(array.nbytes for array in shard[2:]) + shard.lengths.nbytes
+    """Of its `Runs`, at most."""
+    words = shard.tiles[..., ENTRIES] + shard.tiles[..., OTHERS] * _value_words(shard)
+    return int((2 * words + 8 * (SLAB + 3)).sum())
+
+
+@kernel
+def _list(
+    tiles: Array,
+    data: int,
+    rows: int,
+    bits: int,
+    turned: bool,
+    size: int,
+    places: Array,
+    starts: Array,
+    all_bounds: Array,
+    sources: Array,
+    values: Array,
+) -> None:
+    """A value is `size` uint16. Bounds count from the tile's start."""
+    for across, tile in enumerate(tiles):
+        both, stored, end = split_places(tile, data, rows, places), sections(tile, data, rows)[0], 0
+        for part in range(2):
+            own, bounds = both[part], all_bounds[across, part]
+            if turned:
+                count_columns(own, bits, bounds)
+                open_runs(bounds, len(bounds) - 1, end, 1)
+            for at, place in enumerate(own):
+                source, to = claim(place, bits, turned, end + at, 1, bounds)
+                sources[starts[across, 0] + to] = source
+                other = (starts[across, 1] + to - end) * size
+                if part and size == 1:
+                    values[other] = code_at(stored, tile[VALUE_BYTES], at)
+                elif part:
+                    for word in range(size):
+                        values[other + word] = array_at(stored, UINT16)[at * size + word]
+            close_runs(bounds, len(bounds) - 1, end)
+            end += len(own)
 
 
 class Dense:
-    """A `Narrow` with aligned rows, each slab's `unit_of` its scales, and their multiples of it."""
+    """A `Narrow` with aligned rows, and what `weigh` makes of each slab's scales."""
 
     def __init__(self, card: Card, a: Narrow) -> None:
         (self.sources, self.m), self.dtype = a.values.shape, a.values.dtype
         self.row_bytes = -(-self.m * self.dtype.itemsize // _SECTOR_BYTES) * _SECTOR_BYTES
         values, scale = card.empty(self.sources * self.row_bytes), frozen(a.scale, np.float32)
         rows = np.zeros((min(self.sources, SLAB), self.row_bytes), np.uint8).view(self.dtype)
-        weights, units = np.zeros(self.sources, np.int16), np.empty((slabs_of(self.sources), 2))
-        for slab, top in enumerate(range(0, self.sources, SLAB)):
-            own = scale[top : top + SLAB]
-            rows[: len(own), : self.m] = a.values[top : top + SLAB]
+        for top in range(0, self.sources, SLAB):
+            own = a.values[top : top + SLAB]
+            rows[: len(own), : self.m] = own
             card.write(values.ptr + top * self.row_bytes, rows[: len(own)])
-            units[slab] = unit, largest = common_unit(own)
-            if largest < 1 << 15:
-                weights[top : top + SLAB] = own * np.float32(1 / unit)
-        self._memory = values, *map(card.copy_of, (scale, weights, units))
-        self.fields = *(memory.ptr for memory in self._memory), self.sources
+        words, units = np.zeros(self.sources, np.int32), np.empty((slabs_of(self.sources), 3))
+        _weigh_slabs(scale, words, units)
+        self._memory = values, *map(card.copy_of, (scale, (words >> 16).astype(np.int16), units))
+
+    def fields(self, slab: int) -> Line:
+        """Those of a `Line` whose sources begin at that slab."""
+        steps = SLAB * self.row_bytes, SLAB * 4, SLAB * 2, 3 * 8
+        return tuple(own.ptr + slab * step for own, step in zip(self._memory, steps, strict=True))
+
+
+@kernel
+def _weigh_slabs(scale: Array, words: Array, units: Array) -> None:
+    for slab, own in enumerate(units):
+        top = slab * SLAB
+        own[0], own[1], own[2] = weigh(scale[top:], min(SLAB, len(scale) - top), words[top:])
 
 
 class _Slot(Generic[T]):
@@ -84,11 +146,11 @@ class Copies(Generic[T]):
     """Keeps what was made from some arrays until one of them is freed. Thread-safe."""
 
     def __init__(self) -> None:
-        self._slots: dict[tuple[int, ...], _Slot[T]] = {}
+        self._slots: dict[Hashable, _Slot[T]] = {}
 
-    def get(self, arrays: Sequence[Array], make: Callable[[], T]) -> T:
-        """None is not kept, so `make` is asked again."""
-        key = tuple(map(id, arrays))
+    def get(self, arrays: Sequence[Array], make: Callable[[], T], form: Hashable = None) -> T:
+        """Each `form` is kept apart. None is not kept, so `make` is asked again."""
+        key = form, *map(id, arrays)
         slot = self._slots.setdefault(key, _Slot(arrays, lambda _: self._slots.pop(key, None)))
         with slot.lock:
             if slot.copy is None:

@@ -61,9 +61,9 @@ def real_type(values: Array) -> type[np.floating]:
     return np.float64 if values.dtype == np.float64 else np.float32
 
 
-def fixed_type(values: Array) -> type[np.integer]:
+def fixed_type(values: Array, exact: bool = False) -> type[np.integer]:
     """The type in which loadings from these values are summed."""
-    return np.int64 if values.dtype.kind == "f" else np.int32
+    return np.int64 if exact or values.dtype.kind == "f" else np.int32
 
 
 def check(a: Narrow, rows: int) -> None:

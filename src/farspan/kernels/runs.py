@@ -1,9 +1,17 @@
-"""The layout of a crowded shard: about a byte an entry, by row or by column.
+"""The layout of a crowded shard: one copy of about a byte an entry, which serves both products.
 
-Either product adds rows of the dense side (sources) into rows of the result (targets). Sources
-come in slabs of `SLAB`, and each target has a run of gaps for each slab. A gap is the distance
-from the run's last source. In a run of bytes, `HOP` moves on without an entry, and also pads the
-run to a multiple of `STEP`. Beside real values, gaps take two bytes and need neither.
+A shard is cut into *tiles* of up to `SLAB` rows and columns, which lie slab after slab of columns.
+An entry's *place* in its tile is its row times the tile's width, plus its column. Counts are held
+as *codes*, which a table turns into values. An entry with the code 1 is *usual*, and stores none.
+
+A tile's bytes are these, each in the order of the places:
+
+1. The codes, or the floats, of the entries that are not usual: the *others*.
+2. Each row's number of entries, as uint16.
+3. The lowest byte of each place.
+4. A bit for each entry, which is set for the others. It is left out if all bits would be the same.
+5. The rest of the places in unary, as by Elias and Fano: entry i sets bit i + (place >> 8).
+6. Some zeros, so that vectors may overrun.
 """
 
 from collections.abc import Sequence
@@ -12,30 +20,51 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.arrays import Sliceable
-from farspan.kernels.jit import Array, element, frozen, inlined, kernel
+from farspan.kernels.bits import (
+    bits_below,
+    bits_unlike,
+    lowest_one,
+    ones_in,
+    permuted,
+    put_word,
+    word_at,
+)
+from farspan.kernels.jit import Array, address, element, frozen, inlined, kernel
+from farspan.kernels.lanes import LANES
 from farspan.kernels.narrow import SLAB
-from farspan.kernels.values import Values
-from farspan.kernels.vectors import item_bytes, prefetch_to_l2
+from farspan.kernels.values import USUAL, Coded
+from farspan.kernels.vectors import (
+    UINT8,
+    UINT16,
+    array_at,
+    converted,
+    load_first_lanes,
+    load_lanes,
+    prefetch_to_l2,
+    store,
+)
 
-HOP, STEP = 255, 4
+SLAB_BITS = SLAB.bit_length() - 1
+OVERRUN = 64  # elements that a kernel may write past those that it lists
+START, STOP, ENTRIES, OTHERS, VALUE_BYTES = range(INDEX_FIELDS := 5)
+
 _LEAST_FILL, _LEAST_RUN = 0.002, 4
-_SPARE_SLOTS = 256  # for hops; with only one, each would wait for the last
-_NOWHERE = 1 << 30
+_SLACK_BYTES = 16
+_BITS = np.unpackbits(np.arange(256, dtype=np.uint8)[:, None], axis=1, bitorder="little")
+# By byte: the positions of its ones and then of its zeros, and 256 for each zero before a one.
+_ONES_FIRST = np.argsort(1 - _BITS, axis=1, kind="stable").astype(np.int32)
+_ZEROS_BEFORE = 256 * (_ONES_FIRST - np.arange(8, dtype=np.int32))
 
 
 class Crowded(NamedTuple):
-    """One order. Targets come in blocks of SLAB, or by column in strips if those are narrower."""
-
-    shape: Array  # rows, columns, strip width, a bound on a run's entries, `Values.largest`
-    unit: Array  # (1,) float64, by which all values are multiplied
-    starts: Array  # (slabs, blocks of targets) where a block's runs start, one after another
-    lengths: Array  # (slabs, targets) uint16
-    gaps: Array
-    values: Array  # `Values.multiples`, beside the gaps, and 0 beside a hop
+    shape: Array  # rows, columns, strip width, tile width
+    table: Array  # float64, each code's value; empty if the tiles hold floats
+    tiles: Array  # (across, down, INDEX_FIELDS) int64; START and STOP are in the data
+    data: Array  # uint8
 
 
 def suits(rows: int, columns: int, entries: int) -> bool:
-    """Whether runs are long enough, and hops few enough, to beat the thin layout."""
+    """Whether a tile's rows and columns have enough entries to beat the thin layout."""
     runs = max(rows * slabs_of(columns), columns * slabs_of(rows))
     return entries > max(_LEAST_FILL * rows * columns, _LEAST_RUN * runs)
 
@@ -44,252 +73,257 @@ def slabs_of(count: int) -> int:
     return -(-count // SLAB)
 
 
-def lay_out(shape: Array, indptr: Array, indices: Array, shrunk: Values) -> Crowded:
-    """CSR rows, by row."""
-    rows, columns, _ = shape.tolist()
-    unit, largest, values = shrunk
-    order = room(columns, rows, SLAB, len(indices), values)
-    malformed, end = _by_row(indptr, indices, frozen(values), columns, indptr[:-1].copy(), *order)
-    if malformed >= 0:
-        raise ValueError(f"row {malformed} does not hold ascending indices below {columns}")
-    shape = np.r_[shape, order[1].max(initial=0), largest]
-    return Crowded(shape, np.array([unit], np.float64), *cut(order, end))
+def lay_out(shape: Sequence[int], indptr: Array, indices: Array, coded: Coded) -> Crowded:
+    """Well-formed CSR rows, in tiles of that `Crowded.shape`."""
+    (rows, columns, _, width), values = shape, frozen(coded.codes)
+    tiles = np.zeros((-(-columns // width), slabs_of(rows), INDEX_FIELDS), np.int64)
+    size = values.itemsize if len(values) else 0
+    tops = indptr[np.r_[0:rows:SLAB, rows]]
+    most = min(int(np.diff(tops).max(initial=0)), SLAB * width) + OVERRUN
+    of_a_slab = rows * (3 + width // 2048) + slabs_of(rows) * 2 * _SLACK_BYTES
+    data = np.empty(len(indices) * (5 + 4 * size) // 4 + len(tiles) * of_a_slab, np.uint8)
+    scratch = (
+        np.empty(most, np.int32),
+        np.empty(most * size, np.uint8),
+        np.empty(most + (SLAB * width >> 8) + OVERRUN, np.uint8),
+        np.empty(SLAB, np.uint16),
+    )
+    csr = indptr, indptr[:-1].copy(), indices, values.view(np.uint8), size
+    end = _encode(*csr, width.bit_length() - 1, *scratch, tiles, data)
+    assert end <= len(data)
+    data.resize(end, refcheck=False)
+    return Crowded(np.array(shape, np.int64), coded.table, tiles, data)
 
 
-def transposed(shard: Crowded, strips: Array, columns: int) -> Crowded:
-    """Some ascending strips, which have that many columns, side by side and by column."""
-    rows, all_columns, width, _, largest = shard.shape.tolist()
-    block = min(width, SLAB)
-    chosen = np.zeros(-(-all_columns // width), np.bool_)
-    chosen[strips] = True
-    blocks = np.zeros((len(shard.starts), SLAB // block), np.bool_)
-    count = -(-all_columns // block)
-    blocks.ravel()[:count] = chosen.repeat(width // block)[:count]
-    sizes = np.diff(shard.starts.T.ravel(), append=len(shard.gaps)).reshape(-1, len(blocks)).T
-    sizes = sizes[blocks.any(axis=1)]
-    order = room(rows, columns, block, int(sizes.sum()), shard.values)
-    by_slot = np.empty(SLAB, np.int64), *np.empty((2, SLAB + _SPARE_SLOTS), np.int32)
-    by_gap = (np.empty(sizes.max(), dtype) for dtype in (np.uint16, np.int32))
-    end = _by_column(*map(frozen, shard[2:]), blocks, *by_slot, *by_gap, *order)
-    shape = np.array([rows, columns, width, min(rows, SLAB), largest], np.int64)
-    return Crowded(shape, shard.unit, *cut(order, end))
+def part_of(shard: Sequence[Sliceable], span: slice) -> Crowded:
+    """The columns of some whole tiles, as a narrower matrix. It touches no others."""
+    rows, _, strip_width, width = shard[0][:].tolist()
+    tiles = shard[2][span.start // width : -(-span.stop // width)].copy()
+    start, stop = (int(tiles[0, 0, START]), int(tiles[-1, -1, STOP])) if tiles.size else (0, 0)
+    tiles[..., START : STOP + 1] -= start
+    shape = np.array([rows, span.stop - span.start, strip_width, width], np.int64)
+    return Crowded(shape, shard[1][:], tiles, shard[3][start:stop])
 
 
-def part_of(shard: Sequence[Sliceable], block: int, slabs: slice, targets: slice) -> Crowded:
-    """The runs of some slabs and of some whole blocks of targets. It touches no others."""
-    shape, unit, all_starts, all_lengths, gaps, values = shard
-    count = all_lengths.shape[1]
-    first, stop, _ = targets.indices(count)
-    tops = count * np.arange(len(all_lengths))[slabs]
-    lengths = _joined(all_lengths.ravel(), tops + first, tops + stop).reshape(len(tops), -1)
-    lows = np.arange(0, stop - first, block)
-    starts = all_starts[slabs][:, first // block :][:, : len(lows)]
-    order = np.argsort(starts, axis=None, kind="stable")
-    sizes = np.add.reduceat(lengths, lows, axis=1, dtype=np.int64).ravel()[order]
-    spans = starts.ravel()[order], starts.ravel()[order] + sizes
-    own_starts = np.empty(starts.shape, np.int64)
-    own_starts.ravel()[order] = sizes.cumsum() - sizes
-    entries = _joined(gaps, *spans), _joined(values, *spans)
-    return Crowded(shape[:], unit[:], own_starts, lengths, *entries)
-
-
-def _joined(array: Sliceable, starts: Array, stops: Array) -> Array:
-    """Some spans, one after another. Those that touch are taken at once."""
-    apart = starts[1:] != stops[:-1]
-    spans = map(slice, starts[np.r_[True, apart]].tolist(), stops[np.r_[apart, True]].tolist())
-    parts = [array[span] for span in spans]
-    return np.concatenate(parts) if len(parts) > 1 else parts[0]
+def side_by_side(parts: Sequence[Crowded], strip_width: int) -> Crowded:
+    """Parts with the same rows, each of whose tables starts the longest one."""
+    tiles = np.concatenate([part.tiles for part in parts])
+    sizes = tiles[..., STOP] - tiles[..., START]
+    tiles[..., STOP] = sizes.cumsum().reshape(sizes.shape)
+    tiles[..., START] = tiles[..., STOP] - sizes
+    (rows, _, _, width), columns = parts[0].shape, sum(part.shape[1] for part in parts)
+    table = max((part.table for part in parts), key=len)
+    data = np.concatenate([part.data for part in parts]) if parts[1:] else parts[0].data
+    return Crowded(np.array([rows, columns, strip_width, width], np.int64), table, tiles, data)
 
 
 def entries(shard: Crowded) -> tuple[Array, Array, Array]:
-    """The CSR arrays that were laid out by row, with the values as multiples."""
-    order, indptr = tuple(map(frozen, shard[2:])), np.zeros(shard.shape[0] + 1, np.int64)
-    _count_entries(*order[:3], indptr[1:])
-    np.cumsum(indptr, out=indptr)
-    indices = np.empty(indptr[-1], np.int32)
-    values = np.empty(len(indices) if len(shard.values) else 0, shard.values.dtype)
-    _list_entries(*order, indptr[:-1].copy(), indices, values)
-    return indptr, indices, values
-
-
-def room(sources: int, targets: int, block: int, entries: int, like: Array) -> list[Array]:
-    """An order that is large enough, and has a spare place at its end. Most is never touched."""
-    lengths = np.empty((slabs_of(sources), targets), np.uint16)
-    size = entries + sources * targets // HOP + STEP * lengths.size + 1
-    starts = np.empty((len(lengths), -(-targets // block)), np.int64)
-    gaps = np.empty(size, np.uint16 if like.dtype.kind == "f" else np.uint8)
-    return [starts, lengths, gaps, np.empty(size if len(like) else 0, like.dtype)]
-
-
-def cut(order: list[Array], end: int) -> list[Array]:
-    for array in order[2:]:
-        array.resize(min(end, len(array)), refcheck=False)
-    return order
+    """The CSR arrays that were laid out, with the values as uint16 codes or as floats."""
+    (rows, _, _, width), tiles = shard.shape.tolist(), frozen(shard.tiles)
+    count, data = int(tiles[..., ENTRIES].sum()), frozen(shard.data)
+    dtype = "u2" if len(shard.table) else f"f{tiles[..., VALUE_BYTES].max(initial=4)}"
+    indptr, cursors = np.zeros(rows + 1, np.int64), np.empty((len(tiles), 2), np.int64)
+    indices, values = np.empty(count + OVERRUN, np.int32), np.empty(count + OVERRUN, dtype)
+    most = int(tiles[..., ENTRIES].sum(axis=0).max(initial=0)) + OVERRUN
+    scratch = np.empty(most, np.int32), np.empty(most, dtype).view(np.uint16), cursors
+    csr = indptr, indices, values.view(np.uint16), values.itemsize // 2
+    _decode(tiles, address(data), width, *scratch, *csr)
+    return indptr, indices[:count], values[:count]
 
 
 @inlined
-def hops_in(gaps: Array, gap: int) -> int:
-    return gap * 4113 >> 20 if item_bytes(gaps) == 1 else 0  # gap // HOP, up to SLAB
+def sections(tile: Array, data: int, rows: int) -> tuple[int, int, int, int, int]:
+    """The addresses of the five parts of a tile."""
+    values = data + tile[START]
+    lengths = values + (tile[OTHERS] * tile[VALUE_BYTES] + 1 & -2)
+    lows = lengths + 2 * rows
+    flags = lows + tile[ENTRIES]
+    mixed = 0 < tile[OTHERS] < tile[ENTRIES]
+    return values, lengths, lows, flags, flags + mixed * (tile[ENTRIES] + 63 >> 6 << 3)
 
 
 @inlined
-def _is_entry(gaps: Array, gap: int) -> bool:
-    return item_bytes(gaps) != 1 or gap != HOP
+def read_places(lows: int, highs: int, count: int, places: Array) -> None:
+    """A byte of the unary part at a time."""
+    found = at = 0
+    while found < count:
+        byte = np.int64(element(array_at(highs, UINT8), at))
+        low = converted(load_lanes(array_at(lows, UINT8), found, 8), places)
+        high = load_lanes(_ZEROS_BEFORE, 8 * byte, 8) + (8 * at - found << 8)
+        store(places, found, high + low)
+        found, at = found + ones_in(byte), at + 1
 
 
 @inlined
-def padded(gaps: Array, length: int) -> int:
-    return length + STEP - 1 & -STEP if item_bytes(gaps) == 1 else length
+def take_others(flags: int, count: int, places: Array, others: Array) -> None:
+    """Move the others' places out, and close the gaps that they leave."""
+    taken = 0
+    for at in range(0, count, 8):
+        byte = np.int64(element(array_at(flags, UINT8), at >> 3))
+        own = load_lanes(places, at, 8)
+        store(others, taken, permuted(own, load_lanes(_ONES_FIRST, 8 * byte, 8)))
+        store(places, at - taken, permuted(own, load_lanes(_ONES_FIRST, 8 * (255 - byte), 8)))
+        taken += ones_in(byte)
 
 
 @inlined
-def clear(gaps: Array, values: Array, start: int, stop: int) -> None:
-    gaps[start:stop] = HOP
-    values[start:stop] = 0
+def _copy(source: Array, start: int, target: Array, to: int, count: int) -> None:
+    for at in range(count):
+        target[np.uint64(to + at)] = element(source, start + at)
+
+
+@inlined
+def _fill(array: Array, count: int, value: int) -> None:
+    for at in range(count):
+        array[at] = value
+
+
+@inlined
+def _measure_codes(codes: Array, count: int, tile: Array) -> None:
+    others, seen = np.int32(0), np.uint16(0)
+    for at in range(count):
+        others, seen = np.int32(others + (codes[at] != USUAL)), np.uint16(seen | codes[at])
+    tile[OTHERS], tile[VALUE_BYTES] = others, (others > 0) + (seen > 255)
+
+
+@inlined
+def _write_codes(codes: Array, tile: Array, values: Array, flags: Array) -> None:
+    count, size, to = tile[ENTRIES], tile[VALUE_BYTES], 0
+    for at in range(count, count + 64):
+        codes[np.uint64(at)] = USUAL
+    for at in range(0, count, 64):
+        word = bits_unlike(load_lanes(codes, at, 64), USUAL)
+        if tile[OTHERS] < count:
+            put_word(flags, at >> 3, word)
+        while word:
+            code = element(codes, at + lowest_one(word))
+            if size == 1:
+                values[np.uint64(to)] = code
+            else:
+                array_at(values.ctypes.data, codes)[np.uint64(to)] = code
+            word, to = word & word - 1, to + 1
 
 
 @kernel
-def _by_row(
+def _encode(
     indptr: Array,
+    cursors: Array,
     indices: Array,
     values: Array,
-    columns: int,
-    cursors: Array,
-    starts: Array,
-    lengths: Array,
-    gaps: Array,
-    own_values: Array,
-) -> tuple[int, int]:
-    """Returns the first malformed row or -1, and the order's length."""
-    rows, weighted, end, cleared = len(cursors), len(values) > 0, 0, 0
-    for top in range(0, rows, SLAB):
-        bottom = min(top + SLAB, rows)
-        for wide in range(len(lengths)):
-            left = wide * SLAB
-            right = min(left + SLAB, columns)
-            starts[wide, top // SLAB] = end
-            for row in range(top, bottom):
-                if cleared < end + 2 * SLAB:
-                    clear(gaps, own_values, cleared, cleared + 4 * SLAB)
-                    cleared += 4 * SLAB
-                later = cursors[min(row + 8, bottom - 1)]
-                for line in range(4):
-                    prefetch_to_l2(indices, later + 16 * line)
-                    if weighted:
-                        prefetch_to_l2(values, later + 16 * line)
-                entry, stop, place, previous, least = cursors[row], indptr[row + 1], end, left, left
-                while entry < stop and element(indices, entry) < right:
-                    column = element(indices, entry)
-                    if column < least:
-                        return row, 0
-                    hops = hops_in(gaps, column - previous)
-                    place += hops
-                    gaps[np.uint64(place)] = column - previous - HOP * hops
-                    if weighted:
-                        own_values[np.uint64(place)] = element(values, entry)
-                    entry, place, previous, least = entry + 1, place + 1, column, column + 1
-                if right == columns and entry < stop:
-                    return row, 0
-                cursors[row] = entry
-                lengths[wide, row] = length = padded(gaps, place - end)
-                end += length
-    return -1, end
-
-
-@kernel
-def _by_column(
-    starts: Array,
-    lengths: Array,
-    gaps: Array,
-    values: Array,
-    blocks: Array,
-    moves: Array,
-    runs: Array,
+    size: int,
+    bits: int,
     places: Array,
-    slots: Array,
-    found: Array,
-    own_starts: Array,
-    own_lengths: Array,
-    own_gaps: Array,
     own_values: Array,
+    marks: Array,
+    lengths: Array,
+    tiles: Array,
+    data: Array,
 ) -> int:
-    """Measure and then write each tile of SLAB rows and columns. Returns the order's length.
+    """Gather each tile's places and values, of `size` bytes, and write it. Returns the end."""
+    end, codes = 0, array_at(own_values.ctypes.data, lengths)
+    for across in range(tiles.shape[0]):
+        for down in range(tiles.shape[1]):
+            tile, top, count = tiles[across, down], down * SLAB, 0
+            rows = min(SLAB, len(cursors) - top)
+            for row in range(rows):
+                later = element(cursors, top + min(row + 8, rows - 1))
+                for line in range(1, 4):
+                    prefetch_to_l2(indices, later + 16 * line)
+                    prefetch_to_l2(values, (later + 16 * line) * size)
+                start, stop = element(cursors, top + row), element(indptr, top + row + 1)
+                entry, taken = start, LANES
+                while taken == LANES:
+                    left = min(LANES, stop - entry)
+                    own = load_first_lanes(indices, entry, LANES, left)
+                    taken = ones_in(bits_below(own, across + 1 << bits)) - (LANES - left)
+                    store(places, count, own + (row - across << bits))
+                    if size == 2 and left == LANES:
+                        store(own_values, 2 * count, load_lanes(values, 2 * entry, 32))
+                    elif size:
+                        _copy(values, entry * size, own_values, count * size, taken * size)
+                    if taken == LANES:
+                        entry, count = entry + LANES, count + LANES
+                entry, count = entry + taken, count + taken
+                cursors[np.uint64(top + row)], lengths[row] = entry, entry - start
 
-    Hops, and entries outside the chosen `blocks`, go to a spare place, which saves a branch.
-    A column's run so far is its length above its last row, and one addition moves it on.
-    """
-    block, weighted, end = SLAB // blocks.shape[1], len(values) > 0, 0
-    for down in range(SLAB):
-        hops = hops_in(gaps, down)
-        moves[down] = down - HOP * hops << 32 | hops + 1 << 16 | down
-    for high in range(len(own_lengths)):
-        top, target = high * SLAB, 0
-        for wide in range(len(lengths)):
-            if not blocks[wide].any():
-                continue
-            first, count = starts[wide, high], 0
-            runs[:], tile = 0, gaps[first:]
-            for row in range(min(SLAB, lengths.shape[1] - top)):
-                stop, column = count + lengths[wide, top + row], 0
-                while count < stop:
-                    gap = element(tile, count)
-                    column += gap
-                    slot = column if _is_entry(gaps, gap) else SLAB + (count & _SPARE_SLOTS - 1)
-                    run = element(runs, slot)
-                    runs[np.uint64(slot)] = run = run + element(moves, row - (run & 0xFFFF))
-                    slots[np.uint64(count)], found[np.uint64(count)] = slot, run >> 16
-                    count += 1
-
-            start, places[:] = end, _NOWHERE
-            for left in range(0, SLAB, block):
-                if blocks[wide, left // block]:
-                    own_starts[high, target // block] = end
-                    for column in range(left, left + min(block, own_lengths.shape[1] - target)):
-                        length = padded(gaps, element(runs, column) >> 16)
-                        own_lengths[high, np.uint64(target)] = length
-                        places[np.uint64(column)] = end - start - 1
-                        end, target = end + length, target + 1
-            clear(own_gaps, own_values, start, end)
-            tile_gaps, tile_values, spare = own_gaps[start:], own_values[start:], end - start
+            tile[START], tile[ENTRIES] = end, count
+            if size == 2:
+                _measure_codes(codes, count, tile)
+            elif size:
+                tile[OTHERS], tile[VALUE_BYTES] = count, size
+            first = np.int64(data.ctypes.data)
+            stored, own_lengths, lows, flags, highs = sections(tile, first, rows)
+            unary = count + (places[count - 1] >> 8) if count else 0
+            tile[STOP] = end = highs - first + (unary >> 3) + _SLACK_BYTES & -8
+            _fill(array_at(stored, data), end - tile[START], 0)
+            _copy(lengths, 0, array_at(own_lengths, lengths), 0, rows)
+            _copy(places, 0, array_at(lows, data), 0, count)
+            if size > 2:
+                _copy(own_values, 0, array_at(stored, data), 0, count * size)
+            elif tile[OTHERS]:
+                _write_codes(codes, tile, array_at(stored, data), array_at(flags, data))
+            _fill(marks, unary + 64, 0)
             for at in range(count):
-                to = np.uint64(min(element(places, slots[at]) + (found[at] & 0xFFFF), spare))
-                tile_gaps[to] = found[at] >> 16
-                if weighted:
-                    tile_values[to] = element(values, first + at)
+                marks[np.uint64(at + (places[at] >> 8))] = 1
+            for at in range(0, unary, 64):
+                put_word(array_at(highs, data), at >> 3, bits_unlike(load_lanes(marks, at, 64), 0))
     return end
 
 
-@kernel
-def _count_entries(starts: Array, lengths: Array, gaps: Array, counts: Array) -> None:
-    for wide in range(len(lengths)):
-        entry = 0
-        for row in range(len(counts)):
-            entry = starts[wide, row // SLAB] if row % SLAB == 0 else entry
-            for at in range(entry, entry + lengths[wide, row]):
-                counts[row] += _is_entry(gaps, element(gaps, at))
-            entry += lengths[wide, row]
+@inlined
+def _read_codes(tile: Array, values: int, flags: int, codes: Array) -> None:
+    count, mixed, wide, taken = tile[ENTRIES], tile[OTHERS] < tile[ENTRIES], tile[VALUE_BYTES], 0
+    _fill(codes, count, USUAL)
+    for at in range(0, count if tile[OTHERS] else 0, 64):
+        word = word_at(array_at(flags, UINT8), at >> 3) if mixed else -1
+        word &= (1 << count - at) - 1 if count - at < 64 else -1
+        while word:
+            codes[np.uint64(at + lowest_one(word))] = code_at(values, wide, taken)
+            word, taken = word & word - 1, taken + 1
+
+
+@inlined
+def code_at(values: int, size: int, other: int) -> int:
+    if size == 1:
+        return int(element(array_at(values, UINT8), other))
+    return int(element(array_at(values, UINT16), other))
 
 
 @kernel
-def _list_entries(
-    starts: Array,
-    lengths: Array,
-    gaps: Array,
-    values: Array,
+def _decode(
+    tiles: Array,
+    data: int,
+    width: int,
     places: Array,
-    indices: Array,
     own_values: Array,
+    cursors: Array,
+    indptr: Array,
+    indices: Array,
+    values: Array,
+    size: int,
 ) -> None:
-    for wide in range(len(lengths)):
-        entry = 0
-        for row in range(len(places)):
-            entry = starts[wide, row // SLAB] if row % SLAB == 0 else entry
-            place, column = np.uint64(places[row]), wide * SLAB
-            for at in range(entry, entry + lengths[wide, row]):
-                column += element(gaps, at)
-                if _is_entry(gaps, element(gaps, at)):
-                    indices[place] = column
-                    if len(values):
-                        own_values[place] = element(values, at)
-                    place += np.uint64(1)
-            places[row], entry = place, entry + lengths[wide, row]
+    """Decode the tiles of some rows, and then deal them out. A value is `size` uint16."""
+    to = 0
+    for down in range(tiles.shape[1]):
+        top, count = down * SLAB, 0
+        rows = min(SLAB, len(indptr) - 1 - top)
+        for across in range(len(tiles)):
+            tile = tiles[across, down]
+            stored, lengths, lows, flags, highs = sections(tile, data, rows)
+            read_places(lows, highs, tile[ENTRIES], places[count:])
+            if size == 1:
+                _read_codes(tile, stored, flags, own_values[count:])
+            else:
+                _copy(array_at(stored, UINT16), 0, own_values, count * size, tile[ENTRIES] * size)
+            cursors[across, 0], cursors[across, 1] = count, lengths
+            count += tile[ENTRIES]
+        for row in range(rows):
+            for across in range(len(tiles)):
+                start, length = cursors[across, 0], array_at(cursors[across, 1], UINT16)[row]
+                for at in range(0, length, 64):
+                    own = load_lanes(places, start + at, 64) & width - 1
+                    store(indices, to + at, own + across * width)
+                for at in range(0, length * size, 64):
+                    store(values, to * size + at, load_lanes(own_values, start * size + at, 64))
+                cursors[across, 0], to = start + length, to + length
+            indptr[top + row + 1] = to

@@ -26,7 +26,7 @@ from farspan.kernels.jit import (
 )
 from farspan.kernels.narrow import Narrow, fixed_type
 from farspan.kernels.records import like, row_bytes, scale_offset
-from farspan.kernels.values import Values, multiple_at, size_bytes
+from farspan.kernels.values import Values, multiple_at, size_bytes, whole_weight
 from farspan.kernels.vectors import (
     FLOAT32,
     FLOAT64,
@@ -69,10 +69,15 @@ class Thin(NamedTuple):
 
 def lay_out(shape: Array, indptr: Array, indices: Array, shrunk: Values) -> Thin:
     """CSR rows, by row."""
-    if (malformed := _first_malformed(indptr, indices, shape[1])) >= 0:
-        raise ValueError(f"row {malformed} does not hold ascending indices below {shape[1]}")
+    check_indices(indptr, indices, shape[1])
     unit, values = np.array([shrunk.unit], np.float64), frozen(shrunk.multiples)
     return Thin(shape, unit, indptr, indices, values)
+
+
+def check_indices(indptr: Array, indices: Array, columns: int) -> None:
+    """Kernels check no bounds."""
+    if (malformed := _first_malformed(indptr, indices, columns)) >= 0:
+        raise ValueError(f"row {malformed} does not hold ascending indices below {columns}")
 
 
 def transposed(shard: Thin, strips: Array, columns: int) -> Thin:
@@ -118,7 +123,8 @@ class Loadings:
     is written once.
     """
 
-    def __init__(self, shards: Sequence[tuple[Thin, Narrow]]) -> None:
+    def __init__(self, shards: Sequence[tuple[Thin, Narrow]], exact: bool) -> None:
+        self._fixed = fixed_type(shards[0][1].values, exact)
         self._shards = shards  # whose addresses the table holds
         self._table = np.array([_line(shard, z) for shard, z in shards], np.int64)
         self._entries = np.diff([shard.starts for shard, _ in shards]).T.copy()
@@ -131,7 +137,7 @@ class Loadings:
 
     def __call__(self, strip: int, inverse: Array) -> Iterator[list[Array]]:
         """A shard that reads its scores often has the caches to itself, and its own sum."""
-        alone, m, fixed = self._alone[strip], self._like.shape[1], fixed_type(self._like)
+        alone, m, fixed = self._alone[strip], self._like.shape[1], self._fixed
         if m <= _FEW_COLUMNS:
             half, items = spans_of(m)[0], len(inverse)
             sums = aligned(items * 2 * half, fixed).reshape(items, -1)
@@ -144,7 +150,7 @@ class Loadings:
             yield self._sum(~alone if alone.any() else slice(None), strip, inverse)
 
     def _sum(self, shards: Any, strip: int, inverse: Array) -> list[Array]:
-        m, fixed, items = self._like.shape[1], fixed_type(self._like), len(inverse)
+        m, fixed, items = self._like.shape[1], self._fixed, len(inverse)
         entries, (half, spans) = int(self._entries[strip, shards].sum()), spans_of(m)
         merged = np.empty(2 * (min(entries, max(_MERGED_ENTRIES, self._rows)) + _AHEAD), np.int64)
         sizes, payload = small_zeros(np.uint8, items), compact.room(min(entries, items), m, fixed)
@@ -320,6 +326,14 @@ def _scores(half: int) -> Compiled:
     return run
 
 
+@inlined
+def _factors(factor: float, inverse: Array, item: int, like: Array) -> tuple[float, float]:
+    """An entry's, and that of its item's sum. Only exact sums pair int8 with float64."""
+    if item_bytes(like) == 1 and item_bytes(inverse) == 8:
+        return float(whole_weight(factor, element(inverse, item))), 1.0
+    return factor, np.float64(element(inverse, item))
+
+
 @family
 def _add_runs(half: int) -> Compiled:
     """Every entry adds to its item's row, though only a run's last one adds more than zeros."""
@@ -346,9 +360,10 @@ def _add_runs(half: int) -> Compiled:
                 item, row = key >> ROW_BITS, key & _ROW_MASK
                 factor = multiple_at(values, size, entry) * unit
                 factor *= _float_at(scale + row * scale_stride)
+                factor, of_sum = _factors(factor, inverse, item, like)
                 own = load_span(array_at(dense + row * stride, like), 0, m, half)
                 part = multiply_add(factor, converted(own, inverse), part)
-                whole = converted(only_if(last, part) * element(inverse, item), sums)
+                whole = converted(only_if(last, part) * of_sum, sums)
                 store(sums, item * lanes, load_lanes(sums, item * lanes, lanes) + whole)
                 part = only_if(not last, part)
         for item in range(len(sums)):
@@ -438,10 +453,11 @@ def _add_merged(half: int) -> Compiled:
                     if offset >= 0:
                         prefetch_to_l2(array_at(later + offset, FLOAT32), 0)
                         factor *= _float_at((source >> 1) + offset)
+                    factor, of_sum = _factors(factor, inverse, item, like)
                     own = load_span(array_at(source >> 1, like), low, count, half)
                     part = multiply_add(factor, converted(own, inverse), part)
                     if source & 1:
-                        total = total + converted(part * inverse[item], sums)
+                        total = total + converted(part * of_sum, sums)
                         part = blank(inverse, lanes)
                 store_span(sums, low, count, total)
             sizes[item] = size = compact.append(sums, 0, len(sums), payload, end)

@@ -322,17 +322,6 @@ def lane_or(_: Any, vector: Any) -> Any:
     return vector.dtype(vector), build
 
 
-@operation
-def word_at(_: Any, array: Any, offset: Any) -> Any:
-    """The four bytes at `offset`, as one number."""
-
-    def build(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
-        address = address_of(context, builder, array, *arguments)
-        return builder.load(builder.bitcast(address, _I32.as_pointer()), align=1)
-
-    return types.uint32(array, types.intp), build
-
-
 @inlined
 def append(array: Array, place: int, value: Any) -> None:
     """Write to one of more streams than the CPU can follow, and ask for its next cache line."""

@@ -36,6 +36,11 @@ def all_tasks() -> list[Task]:
         *_PASSES,
         *layouts,
         *(partial(each, *kind) for kind in kinds for each in _PRODUCTS),
+        *(
+            partial(_loadings, crowded, "int8", m, True)
+            for crowded in (True, False)
+            for m in _WIDTHS
+        ),
         *(partial(_loadings, crowded, "float64", m) for crowded in (True, False) for m in _WIDTHS),
     ]
 
@@ -49,6 +54,7 @@ def tasks_of_job(width: int, crowded: bool) -> tuple[list[Task], list[Task]]:
     tasks: list[Task] = [partial(each, crowded, *kind) for kind in kinds for each in _PRODUCTS]
     count = len(_PRODUCTS) * len(likely)
     private = [partial(_loadings, crowded, "float64", m) for m in (width, _WIDTHS[0])]
+    private += [partial(_loadings, crowded, "int8", m, True) for m in (width, _WIDTHS[0])]
     return [*_DENSE, *tasks[:count], *_PASSES], [*private, *tasks[count:]]
 
 
@@ -91,9 +97,9 @@ def _scores(crowded: bool, dtype: str, m: int) -> None:
     products.scores(_tiles(crowded, 1), _ones(dtype, m))
 
 
-def _loadings(crowded: bool, dtype: str, m: int) -> None:
+def _loadings(crowded: bool, dtype: str, m: int, exact: bool = False) -> None:
     tiles = products.transposed(_tiles(crowded, 1))
-    products.loadings([(tiles, _ones(dtype, m))], 0, np.ones(_SIDE))
+    products.loadings([(tiles, _ones(dtype, m))], 0, np.ones(_SIDE), exact=exact)
 
 
 _PRODUCTS = _loadings, _scores

@@ -1,0 +1,201 @@
+"""A crowded tile as a product reads it: a run of entries for each row, or for each column.
+
+Either product adds rows of the dense side (sources) into rows of the result (targets). A tile is
+*turned* if its columns are the targets, which takes a counting sort. It gives two lists, of its
+usual entries and of the others. In each, a target's run has ascending sources.
+
+An entry starts with a 32-bit word, whose low half is its source times `SOURCE_STEP`. In a list of
+`QUADS` or `PAIRS` the high half is a whole weight. In a `CHAIN`, a float factor follows.
+"""
+
+import numpy as np
+
+from farspan.kernels.jit import Array, element, inlined
+from farspan.kernels.narrow import SLAB, unit_of
+from farspan.kernels.runs import (
+    ENTRIES,
+    OTHERS,
+    OVERRUN,
+    VALUE_BYTES,
+    code_at,
+    read_places,
+    sections,
+    take_others,
+)
+from farspan.kernels.values import HEAVIEST, USUAL, multiple_at, whole_weight
+from farspan.kernels.vectors import array_at, blank, item_bytes, store
+
+CHAIN, PAIRS, QUADS = range(3)  # for weights that are floats, int16 and unsigned bytes
+SOURCE_STEP = 16  # so that an address needs no shift
+BOUNDS = SLAB + 16  # for each list; a target's run lies between its bound and the next
+
+
+def weight_limit(table: Array) -> int:
+    """The others are summed as integers if the scales are multiples of their unit below this."""
+    whole = len(table) and (table == np.rint(table)).all()
+    return int((HEAVIEST + 1) // max(1, abs(table).max())) if whole else 0
+
+
+@inlined
+def weigh(scale: Array, count: int, words: Array) -> tuple[float, float, bool]:
+    """`unit_of` the scales, and whether all multiples fit a byte. Makes each source's word."""
+    unit, largest = unit_of(scale, count)
+    signs, inverse = np.int32(0), np.float32(1 / unit)
+    for source in range(count if largest <= HEAVIEST else 0):
+        weight = np.int32(scale[source] * inverse)
+        words[source], signs = weight << 16 | source * SOURCE_STEP, np.int32(signs | weight)
+    return unit, largest, bool(0 <= signs < 256)
+
+
+@inlined
+def split_places(tile: Array, data: int, rows: int, places: Array) -> tuple[Array, Array]:
+    """Those of the usual entries, and of the others. `places` has room for all, and the others."""
+    count, others = tile[ENTRIES], tile[OTHERS]
+    _, _, lows, flags, highs = sections(tile, data, rows)
+    read_places(lows, highs, count, places)
+    first = 0
+    if 0 < others < count:
+        first = count + OVERRUN // 2
+        take_others(flags, count, places, places[first:])
+    return places[: count - others], places[first : first + others]
+
+
+@inlined
+def count_columns(places: Array, bits: int, bounds: Array) -> None:
+    for place in places:
+        bounds[np.uint64(1 + (place & (1 << bits) - 1))] += 1
+
+
+@inlined
+def open_runs(bounds: Array, targets: int, start: int, step: int) -> None:
+    """Replace each count by its run's start. Filling the run moves that on to its end."""
+    bounds[0] = start
+    for target in range(1, targets + 1):
+        bounds[target], start = start, start + step * bounds[target]
+
+
+@inlined
+def close_runs(bounds: Array, targets: int, start: int) -> None:
+    """Give ends to the rows that have no entries."""
+    for target in range(targets + 1):
+        bounds[target] = start = max(start, bounds[target])
+
+
+@inlined
+def claim(
+    place: int, bits: int, turned: bool, to: int, step: int, bounds: Array
+) -> tuple[int, int]:
+    """An entry's source, and its position in the list, which is `to` unless the tile is turned."""
+    row, column = place >> bits, place & (1 << bits) - 1
+    if turned:
+        to = element(bounds, column + 1)
+        bounds[np.uint64(column + 1)] = to + step
+        return row, to
+    bounds[np.uint64(row + 1)] = to + step
+    return column, to
+
+
+@inlined
+def _value_at(values: int, size: int, table: Array, other: int) -> float:
+    if size > 2:
+        return float(multiple_at(values, size, other))
+    return float(element(table, code_at(values, size, other)))
+
+
+@inlined
+def list_rounded(
+    tile: Array,
+    data: int,
+    shape: tuple[int, int, int],
+    turned: bool,
+    table: Array,
+    limit: int,
+    scale: Array,
+    weighed: tuple[float, float, bool],
+    words: Array,
+    places: Array,
+    out: tuple[Array, Array, Array, Array, Array],
+    end: int,
+) -> int:
+    """List a tile from `end` on, and return the new end.
+
+    `shape` is its rows, its targets and the bits of its width, and `weighed` and `words` are from
+    `weigh`. `out` is the lists, the same memory as floats, and each list's bounds, kind and unit.
+    """
+    (rows, targets, bits), (unit, largest, in_bytes) = shape, weighed
+    lists, floats, all_bounds, kinds, units = out
+    both, values = split_places(tile, data, rows, places), sections(tile, data, rows)[0]
+    for part in range(2):
+        own, bounds, size = both[part], all_bounds[part], tile[VALUE_BYTES] * part
+        kind = PAIRS if largest < (limit if part else HEAVIEST + 1) else CHAIN
+        kind = QUADS if kind == PAIRS and in_bytes and not part else kind
+        usual = table[USUAL] if len(own) and not part else 1.0
+        kinds[part], units[part] = kind, unit * usual
+        step = item_bytes(floats) // 2 if kind == CHAIN else 1
+        bounds[: targets + 1] = 0
+        if not len(own):
+            continue
+        if turned:
+            count_columns(own, bits, bounds)
+            open_runs(bounds, targets, end, step)
+        if kind == CHAIN:
+            for at, place in enumerate(own):
+                source, to = claim(place, bits, turned, end + at * step, step, bounds)
+                value = _value_at(values, size, table, at) if size else usual
+                lists[np.uint64(to)] = source * SOURCE_STEP
+                array_at(lists.ctypes.data + 4 * to, floats)[1] = value * element(scale, source)
+        elif part:
+            for at, place in enumerate(own):
+                source, to = claim(place, bits, turned, end + at, 1, bounds)
+                value = np.int64(element(table, code_at(values, size, at)))
+                weight = (element(words, source) >> 16) * value
+                lists[np.uint64(to)] = weight << 16 | source * SOURCE_STEP
+        elif turned:
+            for place in own:
+                source, to = claim(place, bits, True, 0, 1, bounds)
+                lists[np.uint64(to)] = element(words, source)
+        else:
+            for at, place in enumerate(own):
+                source, to = claim(place, bits, False, end + at, 1, bounds)
+                lists[np.uint64(to)] = element(words, source)
+        if not turned:
+            close_runs(bounds, targets, end)
+        end += len(own) * step
+        store(lists, end, blank(lists, 4))
+        end = end + 7 & -4
+    return end
+
+
+@inlined
+def list_exact(
+    tile: Array,
+    data: int,
+    shape: tuple[int, int, int],
+    table: Array,
+    scale: Array,
+    inverse: Array,
+    places: Array,
+    out: tuple[Array, Array, Array, Array, Array],
+    end: int,
+) -> int:
+    """Like `list_rounded`, turned. All entries go in the first list, with their `whole_weight`."""
+    (rows, targets, bits), (lists, _, all_bounds, kinds, _) = shape, out
+    usual, others = split_places(tile, data, rows, places)
+    bounds, values, size = all_bounds[0], sections(tile, data, rows)[0], tile[VALUE_BYTES]
+    bounds[: targets + 1], kinds[0] = 0, PAIRS
+    count_columns(usual, bits, bounds)
+    count_columns(others, bits, bounds)
+    open_runs(bounds, targets, end, 1)
+    value, mask = table[USUAL] if len(usual) else 0.0, (1 << bits) - 1
+    for place in usual:
+        source, to = claim(place, bits, True, 0, 1, bounds)
+        weight = whole_weight(value * element(scale, source), element(inverse, place & mask))
+        lists[np.uint64(to)] = weight << 16 | source * SOURCE_STEP
+    for at, place in enumerate(others):
+        source, to = claim(place, bits, True, 0, 1, bounds)
+        value = _value_at(values, size, table, at)
+        weight = whole_weight(value * element(scale, source), element(inverse, place & mask))
+        lists[np.uint64(to)] = weight << 16 | source * SOURCE_STEP
+    end += int(tile[ENTRIES])
+    store(lists, end, blank(lists, 4))
+    return end + 7 & -4
