@@ -16,7 +16,7 @@ LAYERS = [
     {"errors", "cgroups", "placement"},
     {"specs", "arrays", "units"},
     {"weighting", "keystream", "accountant", "parameters", "compatible"},
-    {"concurrency", "config", "failpoints", "heap", "steady"},
+    {"concurrency", "config", "failpoints", "heap", "steady", "threads"},
     {"disk", "supervisor"},
     {"kernels"},
     {"codec"},

@@ -4,7 +4,6 @@ import asyncio
 import secrets
 import time
 from collections.abc import Callable, Coroutine
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar, TypeVarTuple
 
 from farspan import steady
@@ -16,6 +15,7 @@ from farspan.sitelog.api import Hardware, NodeInfo
 from farspan.sitelog.clock import SiteClock
 from farspan.sitelog.log import SiteLog
 from farspan.supervisor import Loop, Supervisor
+from farspan.threads import Threads
 from farspan.transport.api import Answer, Method, Request
 from farspan.transport.http import Api
 from farspan.transport.rpc import Rpc
@@ -71,8 +71,8 @@ class Host:
         self.log = SiteLog(config, rpc, info, self.now_us, self.supervisor)
         self.clock = SiteClock(config.node, rpc, self.log.live, lambda: self.now_us(), self.steady)
         api.clock_is_astray = self.clock.is_astray
-        self._compute = ThreadPoolExecutor(config.threads, "compute")
-        self._io = ThreadPoolExecutor(IO_THREADS, "io")
+        self._compute = Threads(config.threads, "compute")
+        self._io = Threads(IO_THREADS, "io")
         self._tasks = Tasks()
         self.effort = Effort()
         self.from_copy = False
@@ -93,7 +93,7 @@ class Host:
         self._tasks.cancel()
         await asyncio.gather(self.log.stop(), self._tasks.ended(), return_exceptions=True)
         for pool in (self._compute, self._io):
-            pool.shutdown(wait=False, cancel_futures=True)
+            pool.close()
 
     async def compute(self, fn: Callable[[*Args], Result], *args: *Args) -> Result:
         """Run array work on one of the node's `config.threads` threads."""
@@ -103,15 +103,14 @@ class Host:
         self, fn: Callable[[*Args], Result], *args: *Args
     ) -> tuple[Result, float, float]:
         """`compute`, with the CPU seconds and the wall seconds that the work took."""
-        loop = asyncio.get_running_loop()
-        result, cpu_s, wall_s = await loop.run_in_executor(self._compute, lambda: _timed(fn, *args))
+        result, cpu_s, wall_s = await self._compute.run(lambda: _timed(fn, *args))
         self.effort.cpu_s += cpu_s
         self.effort.wall_s += wall_s
         return result, cpu_s, wall_s
 
     async def io(self, fn: Callable[[*Args], Result], *args: *Args) -> Result:
         """Run blocking disk work, without queueing behind array work."""
-        return await asyncio.get_running_loop().run_in_executor(self._io, fn, *args)
+        return await self._io.run(fn, *args)
 
     def spawn(self, work: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
         """Run one piece of work in the background. A failure is only logged."""

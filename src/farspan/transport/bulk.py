@@ -27,7 +27,7 @@ from msgspec import Meta, Struct
 
 from farspan.config import MAX_NODES, Address
 from farspan.errors import TooLarge, Unavailable
-from farspan.transport.sockets import BULK_GREETING, dial, read_exactly, until_readable
+from farspan.transport.sockets import BULK_GREETING, Watched, dial, read_exactly
 
 CHUNK_BYTES = 2**21
 ON_LOOP_BYTES = 2**21
@@ -85,13 +85,13 @@ class Bulk:
             try:
                 while idle:
                     try:
-                        return await self._collect_on(idle.pop(), parcel, on_loop)
+                        return await self._collect_on(idle.pop(), parcel)
                     except OSError as error:  # its node may have restarted since, or been cut off
                         if not isinstance(error, ConnectionError) and error.errno != ETIMEDOUT:
                             raise
                 lane = await dial(parcel.address, BULK_GREETING)
-                lane = lane if on_loop else _blocking(lane, STALL_S)
-                return await self._collect_on(lane, parcel, on_loop)
+                lane = Watched(lane) if on_loop else _blocking(lane, STALL_S)
+                return await self._collect_on(lane, parcel)
             except (OSError, InvalidTag) as error:
                 raise Unavailable(f"a transfer from {parcel.address} failed: {error!r}") from error
 
@@ -102,9 +102,11 @@ class Bulk:
         if ticket not in self._held:
             return
         if sum(part.nbytes for part in self._held[ticket][1]) <= ON_LOOP_BYTES:
-            while ticket in self._held:
-                await _send_on_loop(sock, *self._held.pop(ticket))
-                ticket = await read_exactly(sock, SECRET_BYTES)
+            with Watched(sock) as watched:
+                while ticket in self._held:
+                    await _send_on_loop(watched, *self._held.pop(ticket))
+                    await _fill(watched, shown := memoryview(bytearray(SECRET_BYTES)))
+                    ticket = bytes(shown)
         else:
             lane = _blocking(socket.socket(fileno=sock.detach()), 0)
             await self._on_thread(lane, lambda: self._hand_out(lane, ticket))
@@ -125,18 +127,16 @@ class Bulk:
                 return
             ticket = lane.recv(SECRET_BYTES, socket.MSG_WAITALL)
 
-    async def _collect_on(
-        self, lane: socket.socket, parcel: Parcel, on_loop: bool
-    ) -> list[memoryview]:
+    async def _collect_on(self, lane: socket.socket, parcel: Parcel) -> list[memoryview]:
         parts = [_empty(size) for size in parcel.sizes]
-        if on_loop:
+        if isinstance(lane, Watched):
             await _receive_on_loop(lane, parcel, parts)
         else:
             await self._on_thread(lane, lambda: _receive(lane, parcel, parts))
         if self._closed:
             lane.close()
         else:
-            self._idle[parcel.address, on_loop].append(lane)
+            self._idle[parcel.address, isinstance(lane, Watched)].append(lane)
         return parts
 
     async def _on_thread(self, lane: socket.socket, transfer: Callable[[], T]) -> T:
@@ -220,24 +220,29 @@ def _receive(lane: socket.socket, parcel: Parcel, parts: Sequence[memoryview]) -
             missing = _after(missing, lane.recv_into(missing, 0, socket.MSG_WAITALL))
 
 
-async def _send_on_loop(lane: socket.socket, key: bytes, parts: Sequence[memoryview]) -> None:
+async def _send_on_loop(lane: Watched, key: bytes, parts: Sequence[memoryview]) -> None:
     for sealed in _sealed(key, parts):
-        async with asyncio.timeout(STALL_S):
-            await asyncio.get_running_loop().sock_sendall(lane, sealed)
+        with suppress(BlockingIOError):  # usually all of it fits, and needs no timer
+            sealed = sealed[lane.send(sealed) :]
+        if sealed:
+            async with asyncio.timeout(STALL_S):
+                await asyncio.get_running_loop().sock_sendall(lane, sealed)
 
 
-async def _receive_on_loop(
-    lane: socket.socket, parcel: Parcel, parts: Sequence[memoryview]
-) -> None:
+async def _fill(lane: Watched, missing: memoryview) -> None:
+    while missing:
+        await lane.readable()
+        with suppress(BlockingIOError):
+            missing = _after(missing, lane.recv_into(missing))
+
+
+async def _receive_on_loop(lane: Watched, parcel: Parcel, parts: Sequence[memoryview]) -> None:
     """If it fails or is cancelled, the lane is closed."""
     try:
         lane.sendall(parcel.ticket)  # an empty buffer takes it at once
         for missing in _to_open(parcel, parts):
             async with asyncio.timeout(STALL_S):
-                while missing:
-                    await until_readable(lane)
-                    with suppress(BlockingIOError):
-                        missing = _after(missing, lane.recv_into(missing))
+                await _fill(lane, missing)
     except BaseException:
         lane.close()
         raise

@@ -96,6 +96,7 @@ class Channel(asyncio.Protocol):
         self._certificate: bytes | None = None
         self._node = ""
         self._cut = False
+        self._waiting: list[bytes] = []  # frames that leave with the next one
         self.closed = False
         self.timed_out = (
             False  # and so another connection would probably keep its callers waiting too
@@ -121,7 +122,12 @@ class Channel(asyncio.Protocol):
         elif transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
             self.close(f"it has left {MAX_UNSENT_BYTES} bytes unread")
         else:
-            transport.write(encode_frame(frame))
+            transport.write(b"".join([*self._waiting, encode_frame(frame)]))
+            self._waiting.clear()
+
+    def send_with_next(self, frame: Frame) -> None:
+        """For the last frame of a call, if it is not worth waking the other end for."""
+        self._waiting.append(encode_frame(frame))
 
     def close(self, reason: str, timed_out: bool = False) -> None:
         if not self.closed:

@@ -196,7 +196,7 @@ class _Outbound:
             raise Unavailable(f"{MAX_OPEN_CALLS} calls to node {self._node} are already open")
         number = next(self._numbers)
         sent = self._rpc.frame(Kind.REQUEST, number, method.name, request)
-        reply = None
+        reply, collected = None, False
         try:
             self._waiting[number] = waiting = asyncio.get_running_loop().create_future()
             self.channel.send(sent)
@@ -205,13 +205,15 @@ class _Outbound:
                 raise self._lost()
             if reply.kind is Kind.FAILURE:
                 raise (await self._rpc.value(reply, Failure)).rebuild()
-            return await self._rpc.value(reply, method.answer_type)
+            answer, collected = await self._rpc.value(reply, method.answer_type), True
+            return answer
         finally:
             del self._waiting[number]
             if sent.parcel:
                 self._rpc.bulk.drop(sent.parcel)
             if reply is None or reply.parcel:
-                self.channel.send(Frame(Kind.FORGET, number))
+                send = self.channel.send_with_next if collected else self.channel.send
+                send(Frame(Kind.FORGET, number))
 
     def _lost(self) -> Unavailable:
         return Unavailable(f"node {self._node} at {self.address}: {self.channel.reason}")

@@ -114,6 +114,39 @@ async def dial(address: str, greeting: bytes) -> socket.socket:
     return sock
 
 
+class Watched(socket.socket):
+    """Stays registered with the event loop from one wait to the next, which saves system calls."""
+
+    def __init__(self, sock: socket.socket) -> None:
+        """Takes over the connection of `sock`."""
+        super().__init__(fileno=sock.detach())
+        self.setblocking(False)
+        self._loop = asyncio.get_running_loop()
+        self._waiter: asyncio.Future[None] | None = None  # the last one, while it is registered
+
+    def readable(self) -> asyncio.Future[None]:
+        """For one waiter at a time. A read may still find nothing."""
+        if self._waiter is None:
+            self._loop.add_reader(self.fileno(), self._wake)
+        self._waiter = self._loop.create_future()
+        return self._waiter
+
+    def close(self) -> None:
+        self._unregister()
+        super().close()
+
+    def _wake(self) -> None:
+        if self._waiter is not None and not self._waiter.done():
+            self._waiter.set_result(None)
+        else:  # nobody reads, so the loop would call this without end
+            self._unregister()
+
+    def _unregister(self) -> None:
+        if self._waiter is not None:
+            self._loop.remove_reader(self.fileno())
+            self._waiter = None
+
+
 async def read_exactly(sock: socket.socket, count: int) -> bytes:
     """Read a few bytes from a non-blocking socket, and none past them."""
     data = b""
