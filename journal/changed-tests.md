@@ -140,3 +140,8 @@ This is an independent, model-run review. The tests that it tightened were run, 
 | A component that is mostly one row has no measurable variance | **Shown only where no row may be confirmed,** as under `epsilon`. [The default limit allows that](short-rows.md#sums-that-the-search-does-not-read). The mistyped cell rests on the same argument. |
 | [A short row of popular items is guessed whether or not it took part](short-rows.md#limits) | **Shown** by the controls: 8 guesses with those rows, and 9 without. |
 | Taking part may make a short row of rare items likelier to be guessed | **A measurement, and no limit.** Some effect must exist, but nothing shows that it must be this large, and no tighter rule was tried against it. A range of 0.7 to 6 rules no leak out, and the runs were of 0.6.0. |
+
+### One copy of crowded shards
+
+`algorithm/test_grid.py` expected 4 to 16 groups for the full target on 64 nodes. A group of one now needs no second copy, so it expects exactly 64.
+The old range is checked on 2M rows, where a grid still pays.

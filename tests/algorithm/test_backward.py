@@ -7,6 +7,7 @@ import pytest
 
 from farspan.algorithm import backward
 from farspan.algorithm.backward import Backward, Cell, Share
+from farspan.algorithm.by_column import ByColumn
 from farspan.dataflow.local import LocalSite, Mail
 from farspan.dataflow.parts import Parts
 from farspan.dataflow.site import bytes_of, nothing
@@ -15,7 +16,9 @@ from farspan.kernels.products import Narrow
 from farspan.runtime.memory import Memory
 from farspan.runtime.scratch import Scratch
 from farspan.runtime.scratch_site import ScratchSite
-from tests.engine.harness import tastes
+from farspan.sim import inprocess
+from farspan.specs import SolverSettings, Weighting
+from tests.engine.harness import split, tastes
 
 SHARDS, ROWS, STRIPS, WIDTH = 6, 800, 20, 4096
 STEP = np.full(WIDTH, 0.01, np.float32)
@@ -81,3 +84,16 @@ def test_each_strip_gets_its_sums_for_about_one_read(
         assert expected.any() and np.array_equal(dense(own), expected)
     assert read_bytes < 1.5 * sum(bytes_of(tiles) for tiles, _ in pairs)
     assert bool(read_bytes) == (kept_bytes < 2**30)
+
+
+def test_one_copy_of_crowded_shards_serves_both_products(monkeypatch):
+    def fit():
+        return inprocess.fit(sites, 3, SolverSettings(rounds=1), weighting=log1p)
+
+    log1p = Weighting(values="log1p")
+    sites = split(tastes(6000, 4 * WIDTH, 600), [0.5] * 2)
+    with monkeypatch.context() as patch:
+        patch.setattr(ByColumn, "_in_place", lambda *_: None)
+        with_copies = fit()
+    monkeypatch.delattr(products, "transposed")
+    assert fit().mail.payloads == with_copies.mail.payloads

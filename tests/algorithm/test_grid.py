@@ -37,7 +37,8 @@ def even(rows, length):
     ("nodes", "rows", "length", "passes", "groups"),
     [
         (16, 667_000, 80_000, 5, {1, 2}),
-        (64, 6_700_000, 80_000, 5, range(4, 17)),
+        (64, 2_000_000, 80_000, 5, range(4, 17)),
+        (64, 6_700_000, 80_000, 5, {64}),  # a second copy would cost more than the sums
         (8, 6_700_000, 100, 5, {2, 4}),
         (64, 6_700_000, 80_000, 1, {64}),  # one pass does not repay moving the entries
     ],

@@ -1,4 +1,8 @@
-"""Gets a node its strips of other nodes' shards by column, from their holders."""
+"""Gets a node its strips of its group's shards, in the form that X'Z takes.
+
+If it has all strips of its own crowded shards, their one copy serves. Any others are fetched from
+their holders, and cached.
+"""
 
 import hashlib
 from collections.abc import Awaitable, Callable, Sequence
@@ -8,7 +12,7 @@ import numpy as np
 
 from farspan.arrays import Array
 from farspan.dataflow.parts import Parts
-from farspan.dataflow.site import Arrays, Site, Stored, Take
+from farspan.dataflow.site import Arrays, Site, Stored, Take, nothing
 from farspan.kernels import products
 
 
@@ -28,12 +32,23 @@ class ByColumn:
 
     async def __call__(self, strips: Sequence[int], shard: int, take: Take) -> Arrays:
         """Cached tiles of some ascending strips."""
+        if self.tiles.holders[shard] == self._site.node and not self.stored(strips, shard):
+            await self.tiles.here(shard, nothing)
+        if self._in_place(strips, shard):
+            return await self.tiles.here(shard, take)
         make = partial(self._fetch, shard, strips)
         return await self._site.kept(self.name_of(strips), shard, make, take=take, bulk=True)
 
     def stored(self, strips: Sequence[int], shard: int) -> Stored:
         """Those tiles as they lie, or nothing if they are not here."""
-        return self._site.peek(self.name_of(strips), shard) or ()
+        return self._in_place(strips, shard) or self._site.peek(self.name_of(strips), shard) or ()
+
+    def _in_place(self, strips: Sequence[int], shard: int) -> Stored | None:
+        held = self.tiles.holders[shard] == self._site.node
+        if held and (own := self._site.peek(self.tiles.name, shard)) and products.serves_both(own):
+            _, columns, strip_width = own[0][:3].tolist()
+            return own if len(strips) * strip_width >= columns else None
+        return None
 
     def name_of(self, strips: Sequence[int]) -> str:
         return f"{self.name} {hashlib.sha256(np.array(strips, np.int64).data).hexdigest()}"

@@ -3,7 +3,8 @@
 X S costs no traffic where a node holds whole rows, and X'Z none where it holds whole columns. So
 shards stay by row at their holders, and their copies by column go on a grid: the nodes form groups,
 and each member takes some strips of all of its group's shards. Larger groups send fewer partial
-sums, but more scores, and their entries must move once.
+sums, but more scores, and their entries must move once. A group of one needs no second copy of
+crowded shards.
 
 All nodes must make the same plan, so it takes integers and basic arithmetic only.
 """
@@ -21,7 +22,8 @@ from farspan.kernels.runs import suits
 
 _COLD_PASSES, _WARM_PASSES = 5, 2
 _SLACK = 1.05  # over its share of the entries, up to which a node keeps the strips that it holds
-_TILE_BYTES = {True: 1.3, False: 5.0}  # of an entry by column, if crowded or not
+_TILE_BYTES = {True: 1.3, False: 5.0}  # of an entry, if crowded or not
+_COPY_BYTES = 2 * _TILE_BYTES[True]  # read and written, for a second copy of a crowded entry
 _SUM_BYTES = 1.3  # of a partial sum's value
 # Work, as the bytes that a node could send in its time.
 _WORK_PER_SUM, _WORK_PER_PRODUCT = 0.15, {True: 0.001, False: 0.005}
@@ -88,6 +90,7 @@ def _cost(groups: int, nodes: int, shape: Shape) -> float:
         scores = shape.rows * share * (1 - 1 / wide)
         entries = max(int(shape.loads.sum()) / nodes, int(shape.loads.max()) * share)
         moved = entries * _TILE_BYTES[shape.crowded] * (1 - 1 / wide) + _LEAST_GAIN_BYTES
+        moved += entries * _COPY_BYTES * shape.crowded
         work = entries * _WORK_PER_PRODUCT[shape.crowded]
         return moved * (wide > 1) + shape.directions * (sums + scores + work)
 
