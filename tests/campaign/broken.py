@@ -56,8 +56,8 @@ MISTAKES = {
     "shards-follow-the-stored-size": Mistake(
         "resumed",
         "algorithm/snapshot.py",
-        "tiles = shards(count)[0]",
-        "tiles = shards(count := guess << (self._source.size_bound[0] > facts[0]))[0]",
+        "tiles = shards(count).tiles",
+        "tiles = shards(count := guess << (self._source.size_bound[0] > facts[0])).tiles",
     ),
     "a-late-site-brings-no-rows": Mistake(
         "complete",

@@ -23,6 +23,7 @@ class Raw(NamedTuple):
 
     tiles: Arrays
     entries: int
+    float_bytes: int = 0  # that each value took as it was read, unless it was an integer
     doubles: bool = False  # whether it may have values that float32 does not hold
     extreme: bool = False  # whether any row's largest value is far from 1
 
@@ -31,10 +32,11 @@ class Raw(NamedTuple):
         """From its rows."""
         _, indptr, indices, values = rows
         tiles = products.lay_out(indptr, indices, values, layout.columns, layout.strip_width)
+        float_bytes = values.strides[0] if values.dtype.kind == "f" else 0
         if values.dtype.kind != "f" or products.is_counts(tiles):
-            return Raw(tiles, len(indices))
+            return Raw(tiles, len(indices), float_bytes)
         extreme = abs(np.frexp(peaks(indptr, values))[1]).max(initial=0) > _USUAL_OCTAVES
-        return Raw(tiles, len(indices), values.dtype == np.float64, bool(extreme))
+        return Raw(tiles, len(indices), float_bytes, values.dtype == np.float64, bool(extreme))
 
 
 class Lasting(Protocol):
@@ -42,10 +44,13 @@ class Lasting(Protocol):
 
     likely_shards: int  # the same at all nodes
 
-    async def raw(
+    async def patched(self, name: str, shard: int, count: int) -> Raw | None:
+        """A shard of the job's cut, if the copy can give it. Its tiles are cached under `name`."""
+
+    async def read(
         self, name: str, shard: int, count: int, lay_out: Callable[[Shard], Awaitable[Raw]]
     ) -> Raw:
-        """A shard of the job's cut: patched, or else read. Its tiles may be cached under `name`."""
+        """The same from the stored rows. Tiles that suit the copy go into it."""
 
     def keep_only(self, shards: list[int], count: int) -> None:
         """Note the number of shards, and give up all but these."""

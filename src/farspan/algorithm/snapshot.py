@@ -1,7 +1,9 @@
 """Turns a site's snapshot into the matrix that the rounds multiply by."""
 
+from collections.abc import Awaitable, Callable
 from dataclasses import replace
 from functools import cache, partial
+from typing import NamedTuple
 
 import numpy as np
 
@@ -24,6 +26,15 @@ from farspan.kernels.rows import rewrite
 from farspan.weighting import check_values, divisors, transformed
 
 PLAIN_OCTAVES = 30  # values whose scale is within this many of 1 are multiplied as they are
+# How many more shards fit into memory at once, as no other kind of task claims its half meanwhile.
+_LIGHTER_WITHOUT_FLOATS, _LIGHTER_PATCHED = 6, 12
+
+
+class _Shards(NamedTuple):
+    """A node's facts are each shard's rows and entries, and `Raw`'s flags, first for non-counts."""
+
+    tiles: Parts
+    own_facts: Callable[[], Awaitable[Arrays]]
 
 
 class Snapshot:
@@ -61,9 +72,6 @@ class Snapshot:
         site, lasting, columns = self._site, self._lasting, self._layout.columns
         shards = cache(self._shards)
 
-        async def on_this_node(count: int) -> Arrays:
-            return [own for (own,) in await shards(count)[1].local()]
-
         async def add_up(count: int) -> Array:
             return np.asarray(sum(shard for own in await by_node(count) for shard in own))
 
@@ -73,40 +81,54 @@ class Snapshot:
             return pack(facts if count == guess else await add_up(count))
 
         guess = lasting.likely_shards if lasting else shard_count(*self._source.size_bound, columns)
-        by_node = on_every_node(site, "facts", on_this_node)
+        by_node = on_every_node(site, "facts", lambda count: shards(count).own_facts())
         (facts,) = (await note(site, "size", 0, measure)).arrays(("i8", 5))
         count = shard_count(int(facts[0]), int(facts[1]), columns)
         if count != guess:
-            shards(guess)[0].drop()
-        tiles = shards(count)[0]
+            shards(guess).tiles.drop()
+        tiles = shards(count).tiles
         if lasting:
             lasting.keep_only(tiles.units, count)
-        uncoded, doubles, self._extreme = map(bool, facts[2:])
-        kind = self._task_bytes(count), not uncoded, not doubles
+        others, doubles, self._extreme = map(bool, facts[2:])
+        kind = self._task_bytes(count), not others, not doubles
         return Matrix(site, self._layout, "rows", tiles, *kind), facts[:2]
 
-    def _shards(self, count: int) -> tuple[Parts, Parts]:
-        """Their tiles, and their facts: rows, entries, and whether uncoded, doubles and extreme."""
-        site, name = self._site, f"tiles of {count} shards"
+    def _shards(self, count: int) -> _Shards:
+        site, lasting, name = self._site, self._lasting, f"tiles of {count} shards"
+        task_bytes = self._task_bytes(count)
 
         async def read(shard: int) -> Raw:
-            if self._lasting:
-                return await self._lasting.raw(name, shard, count, self._laid_out)
-            return await self._laid_out(await self._source.shard(shard, count))
+            if not lasting:
+                return await self._laid_out(await self._source.shard(shard, count))
+            patched = await lasting.patched(name, shard, count)
+            return patched or await lasting.read(name, shard, count, self._laid_out)
+
+        async def keep(shard: int, raw: Raw) -> Arrays:
+            """Returns its facts."""
+            await tiles.put(shard, raw.tiles)
+            rows, others = products.rows_of(raw.tiles), not products.is_counts(raw.tiles)
+            return [np.array([rows, raw.entries, others, raw.doubles, raw.extreme], np.int64)]
 
         async def make_tiles(shard: int) -> Arrays:
             return (await read(shard)).tiles
 
         async def make_facts(shard: int) -> Arrays:
-            raw = await read(shard)
-            await tiles.put(shard, raw.tiles)
-            rows, uncoded = products.rows_of(raw.tiles), not products.is_counts(raw.tiles)
-            return [np.array([rows, raw.entries, uncoded, raw.doubles, raw.extreme], np.int64)]
+            if (raw := await read(shard)).entries and not raw.float_bytes:
+                facts.lower_task_bytes(task_bytes // _LIGHTER_WITHOUT_FLOATS)
+            return await keep(shard, raw)
+
+        async def patch(shard: int) -> None:
+            if lasting and (raw := await lasting.patched(name, shard, count)):
+                await facts.put(shard, await keep(shard, raw))
+
+        async def own_facts() -> Arrays:
+            await site.each(facts.missing(), patch, site.fitting(task_bytes // _LIGHTER_PATCHED))
+            return [own for (own,) in await facts.local()]
 
         holders = at_home(site.place(range(count)), site.members)
-        tiles = Parts(site, name, holders, make_tiles, self._task_bytes(count), bulk=True)
-        facts = Parts(site, f"facts of {name}", holders, make_facts, self._task_bytes(count))
-        return tiles, facts
+        tiles = Parts(site, name, holders, make_tiles, task_bytes, bulk=True)
+        facts = Parts(site, f"facts of {name}", holders, make_facts, task_bytes)
+        return _Shards(tiles, own_facts)
 
     async def _laid_out(self, rows: Shard) -> Raw:
         def lay_out() -> Raw:

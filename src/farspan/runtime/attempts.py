@@ -50,6 +50,7 @@ class Attempts:
         join: Join,
         stragglers: Stragglers,
         turns: Turns,
+        likely_shards: Callable[[], Awaitable[int]],
     ) -> None:
         self._host = host
         self._rows = rows
@@ -58,6 +59,8 @@ class Attempts:
         self._join = join
         self._stragglers = stragglers
         self._turns = turns
+        self._guess_shards = likely_shards
+        self._likely_shards = 0
         self._lags = Lags()
         self._slow: dict[str, Slowness] = {}  # as the present attempt was planned
 
@@ -83,6 +86,7 @@ class Attempts:
         policy = await self._pinned("policy", msgspec.json.encode(config.policy))
         first_leader = (await self._pinned("leader", config.node.encode())).decode()
         await timeline.recall()
+        self._likely_shards = self._likely_shards or await self._guess_shards()
         site, program = await self._assemble(policy, first_leader, timeline)
         timeline.follow(site.waiting_on, site.trace)
         solution, receipts = await first_of(program(), self._watch(site, timeline))
@@ -115,6 +119,7 @@ class Attempts:
                 attempt=secrets.randbits(62),
                 leader=leader,
                 size_bound=self._rows.size_bound(self._order.cut),
+                likely_shards=self._likely_shards,
                 threads=threads,
                 pace=pace,
             )

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Callable, Collection, Coroutine
+from functools import partial
 from typing import Any, NoReturn
 
 import msgspec
@@ -19,6 +20,7 @@ from farspan.kernels.device import Device
 from farspan.rows.service import RowService
 from farspan.runtime.attempts import Attempts, Result
 from farspan.runtime.calls import CALL, OPEN, Assignment, Call, Reply
+from farspan.runtime.lasting import JobTiles, TileCache
 from farspan.runtime.memory import Shape, divide, divide_among, least_share
 from farspan.runtime.order import Order, Progress
 from farspan.runtime.pace import PaceWatch
@@ -58,6 +60,7 @@ class Engine:
         folder = host.config.data_dir
         self.scratch = Scratch(folder / "scratch", folder / "tiles", host.log.info.arithmetic)
         rows.store.caches.append(self._drop_erased)  # first, since it hands tiles to their cache
+        self.tiles = TileCache(host, rows, self.scratch)
         host.log.table("scratch", _Retired, Any, _Retired(), lambda *_: None)
         self._secret = Secret(host)
         self._stragglers = Stragglers(host)
@@ -78,6 +81,7 @@ class Engine:
     ) -> Result:
         """Do this site's part of a job, through any failure of its nodes. Call it on the leader."""
         await self._secret.establish()
+        shards = partial(self.tiles.likely_shards, order.cut)
         attempts = Attempts(
             self._host,
             self._rows,
@@ -86,6 +90,7 @@ class Engine:
             self._join,
             self._stragglers,
             self._turns,
+            shards,
         )
         rows, entries = self._rows.size_bound(order.cut)
         shard_bytes = BUILD_BYTES_PER_ENTRY * entries // shard_count(rows, entries, order.columns)
@@ -126,6 +131,7 @@ class Engine:
     def _close(self, jobs: Collection[str]) -> None:
         for job in jobs:
             self._sites.pop(job).close()
+            self.tiles.close(job)
 
     async def _clean_up(self) -> None:
         for _ in range(2):  # again, for what the jobs' last threads put there meanwhile
@@ -192,6 +198,7 @@ class Engine:
         if order.job in self._sites:
             self._sites[order.job].close()
         self._sites[order.job] = site
+        tiles = JobTiles(self.tiles, site, job.layout.strip_width)
 
         async def program() -> tuple[Solution, list[bytes]]:
             current.set(site.trace)
@@ -199,7 +206,7 @@ class Engine:
             self._working[site] = budget_bytes, shape
             self._share_memory()
             try:
-                return await site.run(first_of(solve(site, job, source), upkeep))
+                return await site.run(first_of(solve(site, job, source, tiles), upkeep))
             finally:
                 del self._working[site]
                 self._share_memory()

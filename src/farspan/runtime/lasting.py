@@ -1,0 +1,351 @@
+"""The raw tiles that a node keeps from job to job, and across restarts.
+
+They are a copy of some shards of a cut. Each job patches them to its own cut, and between jobs they
+shed erased rows and expired days no later than the files do.
+"""
+
+import asyncio
+import logging
+import math
+import shutil
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from datetime import timedelta
+from functools import cache
+from itertools import count
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from farspan.algorithm.job import Shard
+from farspan.algorithm.lasting import Raw
+from farspan.algorithm.layout import shard_count
+from farspan.concurrency import together_within
+from farspan.errors import FarspanError
+from farspan.failpoints import level
+from farspan.heap import release_freed_memory
+from farspan.kernels import products
+from farspan.kernels.narrow import SLAB
+from farspan.kernels.patch import patched
+from farspan.rows.expiry import GRACE_DAYS, day_of
+from farspan.rows.reading.changes import Held
+from farspan.rows.service import RowService
+from farspan.rows.state import Ledger
+from farspan.runtime.scratch import NO_JOB, Key, Scratch
+from farspan.runtime.site import NodeSite
+from farspan.runtime.trace import on_disk
+from farspan.sitelog.host import Host
+from farspan.specs import Cut
+
+_TICK_S = 1.0
+_SPARE_DISK_SHARE, _AMPLE_DISK_BYTES = 0.1, 2**33
+_AHEAD_US = 2 * 3600 * 10**6  # a day is shed this long before it expires, as that reads its files
+_SHED_AT_ONCE = 2  # shards; no job's share of the memory covers them
+_LEAST_ROW = 128  # entries on average, beside which a row's `Held` takes little memory
+_FEWEST_PARTS = 16  # of the rows, one of which is read to guess the number of shards
+_ROW_DOUBT = 3  # about two standard deviations of a row's entries, over their mean
+
+logger = logging.getLogger(__name__)
+
+
+class Slot(NamedTuple):
+    """A node has at most one set of tiles for each."""
+
+    dataset: str
+    shard: int
+    shards: int
+
+
+class Content(NamedTuple):
+    """What some tiles hold."""
+
+    cut: Cut
+    history: str  # as by `_history`
+    held: Held
+    entries: int
+
+
+class Entry(NamedTuple):
+    """Tiles in the scratch. They are their job's until that ends."""
+
+    content: Content
+    key: Key
+    saved: bool = False  # or the disk has refused them
+
+
+class Made(NamedTuple):
+    """A shard of a cut."""
+
+    raw: Raw
+    held: Held
+    reused: int  # of its rows, those that came from kept tiles
+
+
+_Label = tuple[Slot, Cut, str, list[tuple[str, bytes]], int]
+
+
+def _label(slot: Slot, content: Content) -> bytes:
+    held = [(array.dtype.str, array.tobytes()) for array in content.held]
+    return msgspec.msgpack.encode((slot, content.cut, content.history, held, content.entries))
+
+
+def _unlabelled(label: bytes) -> tuple[Slot, Content]:
+    slot, cut, history, held, entries = msgspec.msgpack.decode(label, type=_Label)
+    arrays = (np.frombuffer(data, dtype).copy() for dtype, data in held)
+    return slot, Content(cut, history, Held(*arrays), entries)
+
+
+def _history(ledger: Ledger, cut: Cut) -> str:
+    """It differs if the cut has come to mean other rows, by a restore or a new declaration."""
+    times = (receipt.time_us for receipt in reversed(ledger.receipts.values()))
+    last_us = next((time_us for time_us in times if time_us <= cut.cutoff_us), 0)
+    dataset, left_out = ledger.dataset, ledger.quarantined(cut.cutoff_us)
+    return f"{dataset.id} {dataset.generation} {last_us} {left_out}"
+
+
+class TileCache:
+    """Gives way to other datasets' jobs in memory, and to everything on a short disk."""
+
+    def __init__(self, host: Host, rows: RowService, scratch: Scratch) -> None:
+        self.rows = rows
+        self.scratch = scratch
+        self.counts = Counter[str]()  # of rows, by what was done with them
+        self.shards = Counter[str]()  # of each dataset's last job
+        self._host = host
+        self._entries: dict[Slot, Entry] = {}
+        self._running: dict[str, str] = {}  # each job's dataset
+        self._numbers = count()
+        self._shedding = asyncio.Lock()
+        self._dropped = bool(scratch.found)  # whether files may wait to be deleted
+        for key, label in scratch.found.items():
+            try:
+                slot, content = _unlabelled(label)
+            except (msgspec.DecodeError, TypeError):  # another release has written it
+                scratch.drop(key)
+            else:
+                self.set(slot, Entry(content, key, saved=True))
+                self.shards[slot.dataset] = slot.shards
+        scratch.found.clear()
+        scratch.make_room = self._make_room
+        rows.store.caches.append(self._confirm)
+        host.keep_running("runtime.tend_tiles", self._tend)
+
+    def open(self, job: str, dataset: str) -> None:
+        """Note that a job may use a dataset's tiles."""
+        self._running[job] = dataset
+
+    def close(self, job: str) -> None:
+        """Take over the tiles of a job that has ended."""
+        self._running.pop(job, None)
+        for slot, entry in list(self._entries.items()):
+            if entry.key.job == job:
+                self._entries[slot] = entry._replace(key=(key := self._new_key()))
+                if not self.scratch.move(entry.key, key):
+                    del self._entries[slot]
+
+    def slots(self) -> list[Slot]:
+        return list(self._entries)
+
+    def set(self, slot: Slot, entry: Entry) -> None:
+        if (old := self._entries.get(slot)) and old.key != entry.key:
+            self.forget(slot)
+        self._entries[slot] = entry
+
+    def forget(self, slot: Slot) -> None:
+        """A job that still runs keeps its own."""
+        if (entry := self._entries.pop(slot, None)) and entry.key.job == NO_JOB:
+            self.scratch.drop(entry.key)
+            self._dropped = True
+
+    def kept_rows(self) -> Counter[str]:
+        """By dataset."""
+        rows = Counter[str]()
+        for slot, (content, key, _) in self._entries.items():
+            rows[slot.dataset] += len(content.held.key_hashes) * bool(self.scratch.peek(key))
+        return rows
+
+    def history(self, cut: Cut) -> str:
+        """As by `_history`, or empty if the dataset is gone."""
+        ledger = self.rows.store.state.ledgers.get(cut.dataset)
+        return _history(ledger, cut) if ledger else ""
+
+    async def likely_shards(self, cut: Cut) -> int:
+        """Stored sizes count a row once for each day, so this reads ever more of the first rows."""
+        most, last = shard_count(*self.rows.size_bound(cut), cut.columns), self.shards[cut.dataset]
+        if most in (1, last):
+            return most
+        parts = 4 * most
+        while True:
+            sample, _ = await self.rows.folded(cut, 0, parts)
+            rows, entries = len(sample.key_hashes), len(sample.indices)
+            doubt = 1 + _ROW_DOUBT / math.sqrt(rows + 1)
+            low, likely, high = (
+                min(most, shard_count(int(rows * times), int(entries * times), cut.columns))
+                for times in (parts / doubt, parts, parts * doubt)
+            )
+            if rows and low <= last <= high <= 2 * low:
+                return last
+            if (rows and low == high) or parts <= _FEWEST_PARTS:
+                return likely
+            parts = max(parts // 4, _FEWEST_PARTS)
+
+    async def patched(self, slot: Slot, cut: Cut, strip_width: int) -> Made | None:
+        """The slot's shard of a later cut, if its tiles can give that."""
+        if not (entry := self._entries.get(slot)) or not self.scratch.peek(entry.key):
+            return None
+        old, change = entry.content, None
+        with suppress(FarspanError):  # it may need lost files, which only the old cut has
+            if old.history == self.history(old.cut):
+                change = await self.rows.change(old.cut, old.held, cut, slot.shard, slot.shards)
+        if not change or not (tiles := await self.scratch.fetch(entry.key)):
+            return None
+        reused = int(np.count_nonzero(change.sources >= 0))
+        same_rows = reused == len(change.sources) == len(old.held.key_hashes)
+        if same_rows and not len(change.delta.indices) and cut.columns == old.cut.columns:
+            raw = Raw(products.with_strips(tiles, strip_width), old.entries)
+            return Made(raw, change.held, reused)
+        inputs = tiles, change.sources, change.delta[1:], cut.columns, strip_width
+        made = await self._host.compute(patched, *inputs)
+        return made and Made(Raw(*made), change.held, reused)
+
+    def _new_key(self) -> Key:
+        return Key(NO_JOB, "tiles", next(self._numbers))
+
+    def _idle(self) -> dict[Slot, Entry]:
+        """Those that no job owns, oldest first."""
+        return {slot: each for slot, each in self._entries.items() if each.key.job == NO_JOB}
+
+    def _make_room(self, size_bytes: int) -> None:
+        for slot, entry in self._idle().items():
+            own_bytes = self.scratch.resident_bytes(entry.key)
+            if size_bytes > 0 and own_bytes and slot.dataset not in self._running.values():
+                size_bytes -= own_bytes
+                if not self.scratch.unload(entry.key):
+                    self.forget(slot)
+
+    async def _tend(self) -> None:
+        log = self._host.log
+        await log.until(lambda: log.caught_up)
+        while True:
+            await asyncio.sleep(_TICK_S)
+            await self._shed()
+            if short := bool(self._idle()) and await self._host.io(self._disk_is_short):
+                for slot, entry in self._idle().items():
+                    if self.scratch.has_file(entry.key):
+                        self.forget(slot)
+            await self._save()
+            if self._dropped and (short or not self._running):
+                self._dropped = False
+                await self._host.io(self.scratch.release)
+
+    async def _save(self) -> None:
+        """It waits while a job has the disk."""
+        for slot, entry in self._idle().items():
+            if entry.saved:
+                continue
+            if len(self._running) > 0 or await self._host.io(self._disk_is_short):
+                return
+            if self._entries.get(slot) is entry:
+                self._entries[slot], label = entry._replace(saved=True), _label(slot, entry.content)
+                await self.scratch.on_thread(self.scratch.persist, entry.key, label)
+
+    def _disk_is_short(self) -> bool:
+        disk = shutil.disk_usage(self._host.config.data_dir)
+        spare_bytes = min(_SPARE_DISK_SHARE * disk.total, _AMPLE_DISK_BYTES)
+        return bool(level("disk.full")) or disk.free < spare_bytes
+
+    async def _confirm(self) -> None:
+        """Before the node confirms an erasure. A running job may have left spare files."""
+        await self._shed()
+        await self._host.io(self.scratch.release)
+
+    async def _shed(self) -> None:
+        """Take erased and expiring rows out of all tiles. If that fails, give the tiles up."""
+        async with self._shedding:
+            while due := self._due():
+                await together_within(asyncio.Semaphore(_SHED_AT_ONCE), self._renew, due)
+                await self._host.io(self.scratch.release)
+                await self._host.io(release_freed_memory)
+
+    def _due(self) -> list[Slot]:
+        stays = cache(lambda cut, history: self._renewed(cut, history) == cut)
+        return [slot for slot, entry in self._entries.items() if not stays(*entry.content[:2])]
+
+    def _renewed(self, cut: Cut, history: str) -> Cut | None:
+        """The cut to which tiles must move, which is usually their own. None if they must go."""
+        if history != self.history(cut):
+            return None
+        ledger = self.rows.store.state.ledger(cut.dataset)
+        cutoff_us, first_day = max(cut.cutoff_us, ledger.barred_us, ledger.erased_us), cut.first_day
+        soon = day_of(self._host.clock.now_us() + _AHEAD_US) - timedelta(GRACE_DAYS)
+        if first_day:
+            expired = ledger.expired and ledger.expired + timedelta(1)
+            first_day = max(filter(None, [first_day, ledger.first_day(soon), expired]))
+        if (cutoff_us, first_day) == (cut.cutoff_us, cut.first_day):
+            return cut
+        if cutoff_us not in self.rows.store.state.fences(cut.dataset):
+            cutoff_us = max(cutoff_us, ledger.horizon_us)
+        return replace(cut, cutoff_us=cutoff_us, first_day=first_day)
+
+    async def _renew(self, slot: Slot) -> None:
+        entry, new = self._entries.get(slot), None
+        if not entry or (cut := self._renewed(*entry.content[:2])) == entry.content.cut:
+            return
+        try:
+            history = cut and self.history(cut)
+            if cut and history and (made := await self.patched(slot, cut, SLAB)):
+                key, (raw, held, _) = self._new_key(), made
+                await self._host.io(self.scratch.keep_like, entry.key, key, raw.tiles)
+                new = Entry(Content(cut, history, held, raw.entries), key)
+        except FarspanError as error:
+            logger.info("gave up tiles of dataset %s: %s", slot.dataset, error)
+        finally:
+            if self._entries.get(slot, entry).content is entry.content:
+                self.forget(slot)
+        if new and self._entries.setdefault(slot, new) is not new:  # a job has been quicker
+            self.scratch.drop(new.key)
+
+
+class JobTiles:
+    """An `algorithm.lasting.Lasting`, for one attempt."""
+
+    def __init__(self, cache: TileCache, site: NodeSite, strip_width: int) -> None:
+        self.likely_shards = site.assignment.likely_shards
+        self._cache = cache
+        self._site = site
+        self._cut = site.assignment.order.cut
+        self._history = cache.history(self._cut)
+        self._strip_width = strip_width
+        cache.open(site.assignment.order.job, self._cut.dataset)
+
+    async def patched(self, name: str, shard: int, count: int) -> Raw | None:
+        slot = Slot(self._cut.dataset, shard, count)
+        made = await on_disk("rows", self._cache.patched(slot, self._cut, self._strip_width))
+        return made and await self._keep(name, slot, made)
+
+    async def read(
+        self, name: str, shard: int, count: int, lay_out: Callable[[Shard], Awaitable[Raw]]
+    ) -> Raw:
+        rows, held = await on_disk("rows", self._cache.rows.folded(self._cut, shard, count))
+        made = Made(await lay_out(Shard(*rows)), held, 0)
+        return await self._keep(name, Slot(self._cut.dataset, shard, count), made)
+
+    async def _keep(self, name: str, slot: Slot, made: Made) -> Raw:
+        cache, (raw, held, reused) = self._cache, made
+        cache.forget(slot)  # first, which makes room
+        if products.is_counts(raw.tiles) and raw.entries >= _LEAST_ROW * len(held.key_hashes):
+            await self._site.keep(name, slot.shard, raw.tiles, bulk=True)
+            content = Content(self._cut, self._history, held, raw.entries)
+            cache.set(slot, Entry(content, self._site.key(name, slot.shard)))
+            cache.counts.update({"reused": reused, "laid out": len(held.key_hashes) - reused})
+        return raw
+
+    def keep_only(self, shards: list[int], count: int) -> None:
+        cache, dataset = self._cache, self._cut.dataset
+        cache.shards[dataset] = count
+        for slot in set(cache.slots()) - {Slot(dataset, shard, count) for shard in shards}:
+            if slot.dataset == dataset:
+                cache.forget(slot)
