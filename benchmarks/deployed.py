@@ -24,6 +24,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -132,7 +133,8 @@ def pick(client, recipe, options):
         overlap += planted[:, span] @ block.components
     np.save(options.folder / "components.npy", w)
     claimed = {"picked": picked, "variance": model.explained_variance_[picked]}
-    claimed["residuals"] = np.array(model.manifest.solution.quality.residuals, float)[picked]
+    residuals = model.manifest.solution.quality.residuals or [np.nan] * options.k  # if unmeasured
+    claimed["residuals"] = np.array(residuals, float)[picked]
     np.savez(options.folder / "claimed.npz", sketch=sketch, overlap=overlap, **claimed)
     return {"components": len(picked)}
 
@@ -158,13 +160,19 @@ def products(indptr, indices, values, w, buckets):
 
 
 def multiply(client, recipe, options):
+    runs = runs_of_rows(recipe, options.site, options.night)
+    return write_sums(recipe, options, runs, partial(generated, recipe))
+
+
+def write_sums(recipe, options, runs, rows_of):
+    """Those of this machine's part of the site's runs."""
     w, buckets = np.load(options.folder / "components.npy"), buckets_of(recipe)
 
     def term(run):
-        rows = generated(recipe, run)
+        rows = rows_of(run)
         return products(rows.indptr, rows.indices, rows.data, w, buckets)
 
-    mine = runs_of_rows(recipe, options.site, options.night)[options.part :: options.parts]
+    mine = runs[options.part :: options.parts]
     with ThreadPoolExecutor(os.cpu_count()) as pool:
         sums = sum(pool.map(term, mine), np.zeros((BUCKETS + 2, w.shape[1] + 1)))
     np.save(options.folder / f"sums-{options.site}-{options.part}.npy", sums)
@@ -172,8 +180,8 @@ def multiply(client, recipe, options):
 
 
 def spread(numbers):
-    """The least, the median and the largest."""
-    return np.quantile(numbers, [0, 0.5, 1]).round(4).tolist()
+    """The least, the median and the largest, unless they were not measured."""
+    return None if np.isnan(numbers).any() else np.quantile(numbers, [0, 0.5, 1]).round(4).tolist()
 
 
 def check(client, recipe, options):
@@ -232,9 +240,7 @@ def recipe_of(options):
     )
 
 
-def main():
-    commands = {each.__name__: each for each in (declare, load, run, pick, multiply, check)}
-    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+def add_command_options(parser, commands):
     parser.add_argument("command", choices=commands)
     parser.add_argument("profile")
     add_job_options(parser)
@@ -243,12 +249,21 @@ def main():
     parser.add_argument("--site", type=int, default=0)
     parser.add_argument("--part", type=int, default=0)
     parser.add_argument("--parts", type=int, default=1)
-    options = parser.parse_args()
-    recipe = recipe_of(options)
+
+
+def perform(command, rows, options):
     started_s = time.perf_counter()
     with nullcontext() if options.command == "check" else Client(options.profile) as client:
-        result = commands[options.command](client, recipe, options)
+        result = command(client, rows, options)
     print(json.dumps(result | {"command_seconds": round(time.perf_counter() - started_s, 1)}))
+
+
+def main():
+    commands = {each.__name__: each for each in (declare, load, run, pick, multiply, check)}
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    add_command_options(parser, commands)
+    options = parser.parse_args()
+    perform(commands[options.command], recipe_of(options), options)
 
 
 if __name__ == "__main__":
