@@ -31,8 +31,8 @@ MISTAKES = {
     "shards-ignore-the-cutoff": Mistake(
         "saved",
         "rows/service.py",
-        "self._shards.shard(cut, index, count, only)",
-        "self._shards.shard(replace(cut, cutoff_us=cut.cutoff_us + 10**6), index, count, only)",
+        "self._shards.shard(cut, index, count)",
+        "self._shards.shard(replace(cut, cutoff_us=cut.cutoff_us + 10**6), index, count)",
     ),
     "rounds-end-too-soon": Mistake(
         "accurate",

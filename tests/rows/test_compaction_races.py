@@ -6,31 +6,10 @@ from datetime import timedelta
 import pytest
 
 from farspan.rows.batch import Batch
-from farspan.rows.reading import stubs
-from farspan.rows.segments.records import SLOTS
-from farspan.rows.storage.store import Range
 from farspan.rows.storage.sweeper import Sweeper
 from tests.rows.support import disks_with, hash_of, quick_service, snapshot
 from tests.rows.test_retention import noon, one, set_day, today  # noqa: F401
 from tests.support.site import Cluster, eventually
-
-
-def test_stubs_of_a_half_compacted_file_do_not_stand_for_all_of_it(tmp_path, monkeypatch):
-    monkeypatch.setattr(stubs.Stubs, "_keep_current", lambda self: asyncio.Event().wait())
-
-    async def main():
-        async with Cluster(tmp_path, quick_service()) as cluster:
-            rows = cluster.site.services["n0"]
-            await rows.catalogues.set_width("d", 1)
-            await rows.put("d", "b", Batch([*map(str, range(99))], range(100), [0] * 99, [1] * 99))
-            (name,) = rows.store.state.ledger("d").segments
-            node, own = min(rows.store.state.files[name].copies.items())
-            holder = cluster.site.services[node].store.caches[0].__self__
-            whole = holder._read([Range(own, 0, SLOTS)])
-            holder._of_copy[own] = holder._make(Range(own, SLOTS // 2, SLOTS))
-            assert holder._read([Range(own, 0, SLOTS)]).spans == whole.spans
-
-    asyncio.run(main())
 
 
 @pytest.mark.parametrize("window_days", [None, 3])

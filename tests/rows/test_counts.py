@@ -3,15 +3,12 @@
 import asyncio
 import shutil
 
-import numpy as np
 import pytest
 
 from farspan.errors import Unavailable
 from farspan.rows.batch import Batch
-from farspan.rows.reading import stubs
 from farspan.rows.segments import pages
-from farspan.rows.segments.records import SLOTS, mix
-from farspan.rows.storage.store import Range
+from farspan.rows.segments.records import end_of
 from tests.rows.support import quick_service
 from tests.support.site import Cluster, eventually
 
@@ -23,9 +20,7 @@ def batch_of(rows):
 
 
 @pytest.fixture
-def run(tmp_path, monkeypatch):
-    monkeypatch.setattr(stubs.Stubs, "_keep_current", lambda self: asyncio.Event().wait())
-
+def run(tmp_path):
     async def main(story):
         async with Cluster(tmp_path, quick_service()) as cluster:
             rows = cluster.site.services["n0"]
@@ -37,26 +32,23 @@ def run(tmp_path, monkeypatch):
     return lambda story: asyncio.run(main(story))
 
 
-async def listed(rows, cut, count):
-    return sum([len((await rows.listing(cut, index, count)).identities) for index in range(count)])
-
-
-@pytest.mark.parametrize("count", [1, 4])
-def test_a_short_listing_is_never_taken_for_the_rows(run, count):
+def test_a_short_answer_is_never_taken_for_the_rows(run, monkeypatch):
     @run
     async def story(site, copies, cut):
-        async def shorten(node, copy):
-            holder = site.services[node].store.caches[0].__self__
-            await holder._draw_key()
-            half = holder._make(Range(copy, SLOTS // 2, SLOTS))
-            holder._of_copy[copy] = half._replace(made_for=range(SLOTS))
+        def shorten(store):
+            def pages_of(ranges, whole=store.pages_of):
+                answer = whole(ranges)
+                answer.spans = [(end_of(answer.words, at), end) for at, end in answer.spans]
+                return answer
 
-        reader = site.services[copies[0][0]]  # it asks itself first
-        await shorten(*copies[0])
-        assert await listed(reader, cut, count) == ROWS
-        await shorten(*copies[1])
+            monkeypatch.setattr(store, "pages_of", pages_of)
+
+        reader, other = (site.services[node] for node, _ in copies)  # it asks itself first
+        shorten(reader.store)
+        assert len((await reader.shard(cut, 0, 1)).key_hashes) == ROWS
+        shorten(other.store)
         with pytest.raises(Unavailable):
-            await listed(reader, cut, count)
+            await reader.shard(cut, 0, 1)
 
 
 def test_another_file_under_a_copys_name_is_not_read_and_is_replaced(run):
@@ -71,32 +63,3 @@ def test_another_file_under_a_copys_name_is_not_read_and_is_replaced(run):
         assert sum(len(shard.key_hashes) for shard in shards) == ROWS
         files = reader.store.state.files
         await eventually(lambda: all(copy not in file.copies.values() for file in files.values()))
-
-
-def test_a_crafted_entry_changes_its_row_s_identity(run):
-    """Without a key, this entry's digest would be zero."""
-    terms = np.array([mix(np.uint64(column + 1)) for column in range(64)], np.uint64)
-    sizes = abs(terms.view(np.float64))
-    column = int(np.flatnonzero((sizes > 1e-30) & (sizes < 1))[-1])
-    crafted = Batch(["a"], [0, 2], [column, 64], [terms.view(np.float64)[column], 1])
-
-    @run
-    async def story(site, copies, cut):
-        rows, found = site.services["n0"], []
-        for job, batch in ("old", Batch(["a"], [0, 1], [64], [1])), ("new", crafted):
-            await rows.put("d", job, batch)
-            found.append((await rows.listing(await rows.cut("d", None, job), 0, 1)).identities)
-        assert (found[0] != found[1]).sum() == 1
-
-
-def test_identities_differ_between_sites(tmp_path):
-    async def main():
-        async with Cluster(tmp_path, quick_service(), sites="ab") as cluster:
-            found = []
-            for rows in (cluster[site].services["n0"] for site in "ab"):
-                await rows.catalogues.set_width("d", 1)
-                await rows.put("d", "b", batch_of(ROWS))
-                found.append((await rows.listing(await rows.cut("d", None, "j"), 0, 1)).identities)
-            assert (found[0] != found[1]).all()
-
-    asyncio.run(main())

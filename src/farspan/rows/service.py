@@ -35,8 +35,7 @@ from farspan.rows.holdings import holdings_of
 from farspan.rows.legacy.upgrader import Upgrader
 from farspan.rows.reading import waiting
 from farspan.rows.reading.changes import Change, Changes, Held
-from farspan.rows.reading.shards import Only, Shards
-from farspan.rows.reading.stubs import Listing, Stubs
+from farspan.rows.reading.shards import Shards
 from farspan.rows.routes import add_routes
 from farspan.rows.segments import segment
 from farspan.rows.state import FOREVER_US, Ledger
@@ -53,6 +52,7 @@ from farspan.rows.writing.erasing import Erasing
 from farspan.rows.writing.intake import Intake
 from farspan.rows.writing.loads import Loads
 from farspan.sitelog.host import Host
+from farspan.sitelog.table import keep_first
 from farspan.specs import Cut
 from farspan.steady import Moment
 
@@ -76,7 +76,7 @@ class RowService:
         self._batches = Batches(store, self._intake)
         self._loads = Loads(store, self._intake, timing)
         self._erasing = Erasing(store, self._shards, self._intake, self._batches)
-        Stubs(store, timing)
+        host.log.table("stub_key", list[bytes], bytes, [], keep_first)  # older logs have it
         host.log.while_leader("rows.compact", Compactor(store, self._shards, timing).run)
         host.log.while_leader("rows.repair", Repairer(store, timing).run)
         self.sweeper = Sweeper(store, timing)
@@ -321,12 +321,12 @@ class RowService:
         parts = retention.segments_of(self.store.state.ledger(cut.dataset), cut).values()
         return sum(part.rows for part in parts), sum(part.entries for part in parts)
 
-    async def shard(self, cut: Cut, index: int, count: int, only: Only | None = None) -> RowShard:
+    async def shard(self, cut: Cut, index: int, count: int) -> RowShard:
         """One of `count` (a power of two) ranges of key hashes: whole, or Unavailable."""
         await self._reach(cut)
         if not (ledger := self.store.state.ledger(cut.dataset)).has_waiting:
-            return await self._shards.shard(cut, index, count, only)
-        stored = await self._shards.shard(replace(cut, columns=COLUMN_LIMIT), index, count, only)
+            return await self._shards.shard(cut, index, count)
+        stored = await self._shards.shard(replace(cut, columns=COLUMN_LIMIT), index, count)
         return (await waiting.resolve(self.host, self.catalogues, ledger, cut, stored))[0]
 
     async def folded(self, cut: Cut, index: int, count: int) -> tuple[RowShard, Held]:
@@ -346,11 +346,6 @@ class RowService:
         """Bring this node's copy of the log up to a cut."""
         if cut not in self.store.state.pins.values():
             await self.host.log.sync()
-
-    async def listing(self, cut: Cut, index: int, count: int) -> Listing:
-        """The identities of a shard's rows. Equal ones have the same key hash and entries."""
-        await self._reach(cut)
-        return await self._shards.listing(cut, index, count)
 
     async def note_blocking_row(self, job: str, cut: Cut, key_hash: int, reason: str) -> None:
         """Let this site's operator, and nobody else, find the row that stopped a job."""

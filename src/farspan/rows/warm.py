@@ -4,7 +4,6 @@ import numpy as np
 
 from farspan.kernels.jit import frozen
 from farspan.rows.batch import Batch
-from farspan.rows.reading import stubs
 from farspan.rows.segments import pages, records, segment
 from farspan.rows.segments.records import SLOTS
 from farspan.rows.segments.unpacking import shard_of
@@ -21,5 +20,4 @@ def compile_all() -> None:
     versions = versions_at(segment.Runs([words], [run]), 1)
     shard_of(versions, 1)
     versions.fingerprints(np.uint64(0))
-    stubs.stubs_of(words, run, np.zeros(2, np.uint64))
     records.count(frozen(words), run.begin, run.end)

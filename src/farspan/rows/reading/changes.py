@@ -22,7 +22,7 @@ from farspan.rows.batch import COLUMN_LIMIT
 from farspan.rows.catalogue import Catalogues
 from farspan.rows.reading import waiting
 from farspan.rows.reading.keyed import erased_after
-from farspan.rows.reading.shards import Only, Shards
+from farspan.rows.reading.shards import Shards
 from farspan.rows.segments.records import Offsets
 from farspan.rows.segments.unpacking import FLOATS, NARROWEST
 from farspan.rows.segments.versions import ROW, Hashes, Mask, Versions, combined
@@ -93,7 +93,7 @@ class Changes:
                 read(old, select=days.went),
             )
             again = await run(doubtful)
-            whole = await read(new, only=Only(again)) if len(again) else []
+            whole = await read(new, only=again) if len(again) else []
             plan = await run(_plan, held, (came, went, whole), again, days.windowed)
         except _Unknown:
             return None

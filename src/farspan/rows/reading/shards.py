@@ -1,29 +1,25 @@
 """Builds shards from the segments that overlap them, in parts of bounded size."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence, Sized
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence, Sized
 from contextlib import asynccontextmanager
 from functools import partial
 from itertools import pairwise
-from typing import Any, NamedTuple, Protocol, TypeVar
+from typing import Any, Protocol, TypeVar
 
 import numpy as np
-from numpy.typing import NDArray
 
 from farspan.concurrency import Wakeup, together
 from farspan.errors import BadInput, Unavailable
 from farspan.rows.api import Receipt, RowShard
-from farspan.rows.reading.stubs import READ_STUBS, Listing
 from farspan.rows.segments import unpacking
-from farspan.rows.segments.pages import PAGE_BYTES
 from farspan.rows.segments.records import SLOTS
 from farspan.rows.segments.segment import Run, Runs
-from farspan.rows.segments.versions import Versions, versions_at
+from farspan.rows.segments.versions import Hashes, Versions, versions_at
 from farspan.rows.state import FOREVER_US, Retirement, Segment, State
-from farspan.rows.storage.store import READ_PAGES, Pages, Range, Store
+from farspan.rows.storage.store import Range, Store
 from farspan.rows.table import retention
 from farspan.specs import Cut
-from farspan.transport.api import Method
 
 PART_BYTES = 32 * 2**20  # of stored rows; a part needs about three times that while it is built
 RANGE_BYTES = 2**17  # of each file, that a part should take for asking to cost less than reading
@@ -33,37 +29,12 @@ READ_ATTEMPTS = 8  # each after compaction or repair has moved files under the r
 Result = TypeVar("Result")
 Select = Callable[[State], dict[str, Segment]]
 """Chooses the files to read, anew for each attempt, or raises if they no longer serve."""
-Slots = Mapping[str, Sequence[int]] | list[int]
-"""All that are wanted of every file, or of some. Other files are read in the whole range."""
 
 
 class OnThread(Protocol):
     """Like `Host.compute`."""
 
     async def __call__(self, fn: Callable[..., Result], /, *args: Any) -> Result: ...
-
-
-class Only(NamedTuple):
-    """Some rows of a shard, and that shard's listing."""
-
-    key_hashes: NDArray[np.uint64]
-    listing: Listing | None = None
-
-    def narrowed(self, shard_bytes: int, shard_files: int) -> tuple[Slots | None, int]:
-        """Their slots, unless that saves nothing, and about the bytes that there are to read."""
-        if self.listing is None:
-            size_bytes = len(self.key_hashes) * shard_files * RANGE_BYTES
-            few = np.unique(self.key_hashes >> np.uint64(32)).tolist()
-            return (few, size_bytes) if size_bytes < shard_bytes else (None, shard_bytes)
-        files, versions = self.listing.files, self.listing.versions
-        own = versions[np.isin(versions[:, 0], (self.key_hashes >> np.uint64(32)).astype(int))]
-        size_bytes = len(own) * max(PAGE_BYTES, shard_bytes // max(len(versions), 1))
-        if size_bytes >= shard_bytes:
-            return None, shard_bytes
-        slots: dict[str, list[int]] = {file: [] for file in files}
-        for slot, file in np.unique(own, axis=0).tolist():
-            slots[files[file]].append(slot)
-        return slots, size_bytes
 
 
 class Shards:
@@ -78,33 +49,35 @@ class Shards:
         self._freed = Wakeup()
         self._room = asyncio.Semaphore(config.threads + 2)
 
-    async def shard(self, cut: Cut, index: int, count: int, only: Only | None = None) -> RowShard:
+    async def shard(self, cut: Cut, index: int, count: int) -> RowShard:
         """Shard `index` of `count`, which is a power of two."""
-        return await self.unpacked(await self.versions(cut, index, count, only), cut.columns)
+        return await self.unpacked(await self.versions(cut, index, count), cut.columns)
 
     async def versions(
         self,
         cut: Cut,
         index: int,
         count: int,
-        only: Only | None = None,
+        only: Hashes | None = None,
         select: Select | None = None,
         since_us: int = 0,
     ) -> list[Versions]:
-        """The records of a shard's rows, part by part, from the stamp `since_us` on."""
+        """The records of a shard's rows, or of `only` some, from the stamp `since_us` on."""
         store, (start, stop) = self._store, slots_of(index, count)
         if cut not in store.state.pins.values():
             await store.host.log.sync()
         files = overlapping((select or partial(_files_of, cut))(store.state), start, stop)
         size_bytes = stored_bytes(store.state, files, start, stop)
         without = store.state.ledger(cut.dataset).quarantined(cut.cutoff_us)
-        slots, size_bytes = only.narrowed(size_bytes, len(files)) if only else (None, size_bytes)
-        hashes = only.key_hashes if only else None
+        slots = None
+        if only is not None and len(only) * len(files) * RANGE_BYTES < size_bytes:
+            slots = np.unique(only >> np.uint64(32)).tolist()
+            size_bytes = len(only) * len(files) * RANGE_BYTES
 
         def choose(runs: Runs) -> Versions:
             if since_us:
                 runs = runs._replace(runs=[run._replace(since_us=since_us) for run in runs.runs])
-            return versions_at(runs, cut.cutoff_us, without, hashes)
+            return versions_at(runs, cut.cutoff_us, without, only)
 
         ranges = split(start, stop, size_bytes, self._part_bytes_for(files))
         return await together(self.read(cut, *own, choose, slots, select=select) for own in ranges)
@@ -123,12 +96,6 @@ class Shards:
         parts.clear()
         return await self.run(unpacking.joined, rows, indices, filled)
 
-    async def listing(self, cut: Cut, index: int, count: int) -> Listing:
-        """That of a shard, which takes `STUB_BYTES` a version."""
-        without = self._store.state.ledger(cut.dataset).quarantined(cut.cutoff_us)
-        work = partial(Listing.of, cut=cut, without=without)
-        return await self.read(cut, *slots_of(index, count), work, method=READ_STUBS)
-
     async def key_of(self, dataset: str, key_hash: int) -> str | None:
         """The key behind a hash, unless that row is erased."""
         slot, now = key_hash >> 32, Cut(dataset, 0, FOREVER_US, 0)
@@ -142,8 +109,7 @@ class Shards:
         stop: int,
         work: Callable[[Runs], Result],
         full_loads: Sequence[Receipt] = (),
-        slots: Slots | None = None,
-        method: Method[list[Range], Pages] = READ_PAGES,
+        slots: list[int] | None = None,
         retired: Sequence[Retirement] = (),
     ) -> Result:
         """Run `work` on these segments' records in a range of slots, less those that have ended."""
@@ -158,7 +124,7 @@ class Shards:
             ranges = [own for each in ranges for own in _narrowed(each, slots)]
         size_bytes, names = self._part_bytes_for(files), [each.name for each in ranges]
         async with self._room, self._memory(size_bytes):
-            buffers, spans = await store.read_pages(ranges, size_bytes, method, files)
+            buffers, spans = await store.read_pages(ranges, size_bytes, files)
             runs = [
                 Run(*span, each.start, each.stop, part.first_us, *by_day[part.day])
                 for each, span, part in zip(ranges, spans, [files[n] for n in names], strict=True)
@@ -184,8 +150,7 @@ class Shards:
         start: int,
         stop: int,
         work: Callable[[Runs], Result],
-        slots: Slots | None = None,
-        method: Method[list[Range], Pages] = READ_PAGES,
+        slots: list[int] | None = None,
         select: Select | None = None,
     ) -> Result:
         store, attempts = self._store, READ_ATTEMPTS
@@ -196,9 +161,7 @@ class Shards:
             retired = retention.retired_by(ledger, cut.cutoff_us)
             before = _copies(store.state, files)
             try:
-                return await self.process(
-                    files, start, stop, work, full_loads, slots, method, retired
-                )
+                return await self.process(files, start, stop, work, full_loads, slots, retired)
             except Unavailable:
                 attempts -= 1
                 await store.host.log.sync()
@@ -218,9 +181,7 @@ def slots_of(index: int, count: int) -> tuple[int, int]:
     return SLOTS * index // count, SLOTS * (index + 1) // count
 
 
-def _narrowed(whole: Range, wanted: Slots) -> list[Range]:
-    if (slots := wanted if isinstance(wanted, list) else wanted.get(whole.name)) is None:
-        return [whole]
+def _narrowed(whole: Range, slots: list[int]) -> list[Range]:
     return [Range(whole.name, slot, slot + 1) for slot in slots if whole.start <= slot < whole.stop]
 
 

@@ -63,7 +63,6 @@ class Pages(Struct, array_like=True):
     spans: list[Span | None]  # None where the copy is missing, damaged or of an unknown format
     unknown: dict[int, str] = {}  # by index, what is known of the latter
     sizes_bytes: list[int] = []  # of the copies, which the reader holds against the log
-    rows_outside: dict[int, int] = {}  # by index, if they are counted: the copy's other records
 
 
 class Whole(Struct, array_like=True):
@@ -167,7 +166,6 @@ class Store:
         self,
         ranges: Sequence[Range],
         expected_bytes: int,
-        method: Method[list[Range], Pages] = READ_PAGES,
         segments: Mapping[str, Segment] = {},
     ) -> tuple[list[Words], list[Span]]:
         """Checked pages for every range, and where each lies in the buffers' concatenation.
@@ -183,7 +181,7 @@ class Store:
 
         async def read_from(node: str, wanted: dict[int, Range], timeout_s: float) -> None:
             with suppress(Unavailable):
-                answer = await self.ask(node, method, list(wanted.values()), timeout_s)
+                answer = await self.ask(node, READ_PAGES, list(wanted.values()), timeout_s)
                 due = [(ranges[i], files[i], segments.get(ranges[i].name)) for i in wanted]
                 wrong = _at_odds(answer, due)
                 base = sum(map(len, buffers))
@@ -377,21 +375,15 @@ class Store:
 def _at_odds(answer: Pages, due: Sequence[tuple[Range, File, Segment | None]]) -> set[int]:
     """The places at which an answer has another size, or other rows, than the log.
 
-    The log counts the rows of whole files, so those of a part need the count of the rest.
+    The log counts the rows of whole files only.
     """
     wrong, words = set(), frozen(answer.words)
     for place, (span, size_bytes) in enumerate(zip(answer.spans, answer.sizes_bytes, strict=False)):
         wanted, file, part = due[place]
-        whole = part and wanted.stop - wanted.start == part.slots
-        outside = 0 if whole else answer.rows_outside.get(place)
         if span and size_bytes != file.size_bytes:
             wrong.add(place)
-        if (
-            span
-            and part
-            and outside is not None
-            and records.count(words, *span) != part.rows - outside
-        ):
+        whole = part if part and wanted.stop - wanted.start == part.slots else None
+        if span and whole and records.count(words, *span) != whole.rows:
             wrong.add(place)
     return wrong
 
