@@ -49,10 +49,14 @@ def test_both_coders_write_the_same_bytes_and_read_them_back(seed):
         coded, back = np.empty(1 + 4 * count, np.uint8), np.empty_like(numbers)
         coded = coded[: planes.encode(numbers, coded)]
         assert coded.tobytes() == b"".join(wire.encode(numbers))
-        assert planes.decode(coded, back) == len(coded)
+        assert planes.decode(coded, back, count) == len(coded)
         assert np.array_equal(back, numbers)
+        longer, room = np.r_[coded, np.full(40, 255, np.uint8)], np.zeros(count + 40, np.uint32)
+        assert planes.decode(longer, room, count) == len(coded)
+        assert np.array_equal(room[:count], numbers)
+        assert not room[count + planes.LANES :].any()
         assert np.array_equal(Reader(coded.data).numbers(count), numbers)
-        assert planes.decode(coded[:-1], back) == -1
+        assert planes.decode(coded[:-1], back, count) == -1
         with pytest.raises(BadInput):
             Reader(coded[:-1].data).numbers(count)
 

@@ -175,7 +175,7 @@ def _merge(words: Words, target: int, versions: Offsets, room: Room) -> int:
     total = 0
     for version in versions:
         first, total = total, total + words[version + ENTRIES]
-        if not read_entries(words, version, columns[first:total], values[first:total]):
+        if not read_entries(words, version, columns[first:], values[first:]):
             return -1
     count = add_up((columns[:total], values[:total]), sums, np.bool_(False), scratch)
     last = versions[-1]

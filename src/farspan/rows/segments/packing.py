@@ -12,9 +12,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from farspan.kernels.jit import inlined, kernel
+from farspan.kernels.jit import element, inlined, kernel
+from farspan.kernels.vectors import INT32, converted, load_lanes, operation, shuffled, store
 from farspan.rows.segments import planes
-from farspan.rows.segments.planes import Numbers
+from farspan.rows.segments.planes import LANES, Numbers, in_vectors
 from farspan.rows.segments.records import (
     COUNTS,
     ENTRIES,
@@ -34,46 +35,74 @@ _MORE_WORDS = 2  # that a packed record can have over its plain form
 
 
 @kernel
-def read_entries(words: Words, record: int, columns: Numbers, values: NDArray[Any]) -> bool:
-    """Fill both arrays with a record's entries, and say whether those were well formed.
+def read_entries(words: Words, record: int, columns: Numbers, values: NDArray[np.float64]) -> bool:
+    """Write a record's entries to the start of both arrays, and say whether they were well formed.
 
-    `values` may be empty if the record has ONES.
+    `values` may be empty if the record has ONES. What follows the entries may be overwritten, so
+    that a short record takes a few whole vectors.
     """
-    flags, stored = words[record + FLAGS], words[entries_at(words, record) : end_of(words, record)]
+    flags, count = words[record + FLAGS], int(np.int64(words[record + ENTRIES]))
+    stored = words[entries_at(words, record) :]
     if not flags & PACKED:
-        _read_floats(stored[len(columns) :], flags, values)
-        for i in range(len(columns)):
+        _read_floats(stored[count:], flags, values[:count])
+        for i in range(count):
             columns[i] = stored[i]
         return True
-    stored = stored[1:]
-    used = _read_values(stored, flags, columns, values)
-    if used < 0 or planes.decode(stored.view(np.uint8)[used:], columns) < 0:
+    size_bytes, stored = 4 * np.int64(stored[0]), stored[1:]
+    used = _read_values(stored, flags, count, columns, values)
+    if not 0 <= used <= size_bytes:
         return False
-    column = np.int64(-1)
-    for i in range(len(columns)):
+    if not 0 <= planes.decode(stored.view(np.uint8)[used:], columns, count) <= size_bytes - used:
+        return False
+    column, done = np.int64(-1), in_vectors(count, len(columns))
+    for first in range(0, done, LANES):
+        store(columns, first, _running_sums(load_lanes(columns, first, LANES) + 1) + column)
+        column = np.int64(element(columns, first + LANES - 1))
+    for i in range(done, count):
         column += np.int64(columns[i]) + 1
         columns[i] = column
     return True
 
 
 @inlined
-def _read_values(stored: Words, flags: int, scratch: Numbers, values: NDArray[Any]) -> int:
+def _read_values(
+    stored: Words, flags: int, count: int, scratch: Numbers, values: NDArray[Any]
+) -> int:
     """The bytes that a packed record's values took, or -1."""
+    own = values[:count]
     if flags & ONES:
-        for i in range(len(values)):
-            values[i] = 1
+        for i in range(len(own)):
+            own[i] = 1
         return 0
     if flags & WIDE:
-        _read_floats(stored, flags, values[: len(stored) // 2])
-        return 8 * len(values)
-    used: int = planes.decode(stored.view(np.uint8), scratch)
+        _read_floats(stored, flags, own[: len(stored) // 2])
+        return 8 * count
+    used: int = planes.decode(stored.view(np.uint8), scratch, count)
     if flags & COUNTS:
-        for i in range(len(values)):
-            values[i] = np.float32(np.int32(scratch[i] + 1))
+        done = in_vectors(count, min(len(scratch), len(values)))
+        for first in range(0, done, LANES):
+            counts = converted(load_lanes(scratch, first, LANES) + 1, INT32)
+            store(values, first, converted(counts, values))
+        for i in range(done, len(own)):
+            own[i] = np.int32(scratch[i] + 1)
     else:
-        for i in range(len(values)):
-            values[i] = _float32(_reversed(scratch[i]))
+        for i in range(len(own)):
+            own[i] = _float32(_reversed(scratch[i]))
     return used
+
+
+@operation
+def _running_sums(_: Any, vector: Any) -> Any:
+    """Each lane plus all before it."""
+
+    def build(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        sums, lanes = arguments[0], vector.lanes
+        for step in (2**power for power in range(lanes.bit_length() - 1)):
+            moved = shuffled(builder, sums.type(None), sums, range(lanes - step, 2 * lanes - step))
+            sums = builder.add(sums, moved)
+        return sums
+
+    return vector(vector), build
 
 
 @inlined

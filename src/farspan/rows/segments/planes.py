@@ -6,14 +6,21 @@
 Without large numbers there is no bitmap. `wire` has the same code in numpy, for clients.
 """
 
+from typing import Any
+
 import numpy as np
+from numba import types
 from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
+import farspan.kernels.lanes  # noqa: F401 (gives vectors their operators)
 from farspan.kernels.jit import element, inlined, kernel
+from farspan.kernels.vectors import address_of, blank, converted, load_lanes, operation, store
 
 Bytes = NDArray[np.uint8]
 Numbers = NDArray[np.uint32]
+
+LANES = 32
 
 
 @kernel
@@ -42,33 +49,75 @@ def encode(numbers: Numbers, coded: Bytes) -> int:
 
 
 @kernel
-def decode(coded: Bytes, numbers: Numbers) -> int:
-    """Fill `numbers`. Return the bytes that they took, or -1 if those are malformed."""
+def decode(coded: Bytes, numbers: Numbers, count: int) -> int:
+    """Write `count` numbers. Return the bytes that they took, or -1 if those are malformed.
+
+    It is faster if both arrays go on beyond that, and may then overwrite up to LANES more numbers.
+    """
     if len(coded) == 0:
         return -1
-    count, low, high = len(numbers), np.int64(coded[0] & 15), np.int64(coded[0] >> 4)
-    bitmap, at = coded[1 + low * count :], (count + 7) // 8 if high else 0
-    if low + high > 4 or 1 + low * count + at > len(coded):
+    low, high = np.int64(coded[0] & 15), np.int64(coded[0] >> 4)
+    bitmap = 1 + low * count
+    at = bitmap + ((count + 7) // 8 if high else 0)
+    if low + high > 4 or at > len(coded):
         return -1
-    for i in range(count):
+    done = in_vectors(count, min(len(numbers), count + len(coded) - bitmap))
+    for first in range(0, done, LANES):
+        some = blank(numbers, LANES)
+        for plane in range(low):
+            some = (
+                some
+                | converted(load_lanes(coded, 1 + plane * count + first, LANES), numbers)
+                << 8 * plane
+            )
+        store(numbers, first, some)
+    for i in range(done, count):
         numbers[i] = 0
-    for plane in range(low):
-        source = coded[1 + plane * count :]
-        for i in range(count):
-            numbers[i] |= np.uint32(source[i]) << 8 * plane
+        for plane in range(low):
+            numbers[i] |= np.uint32(coded[1 + plane * count + i]) << 8 * plane
     for first in range(0, count if high else 0, 64):
-        some, bits = numbers[first : first + 64], np.uint64(0)
-        for byte in range((len(some) + 7) // 8):
-            bits |= np.uint64(element(bitmap, first // 8 + byte)) << np.uint64(8 * byte)
+        size = min(64, count - first)
+        bits = _little_endian(coded, bitmap + first // 8, (size + 7) // 8)
         while bits:
-            large = np.uint64(trailing_zeros(bits))
+            large = np.int64(trailing_zeros(bits))
             bits &= bits - np.uint64(1)
-            if large >= len(some) or at + high > len(bitmap):
+            if large >= size or at + high > len(coded):
                 return -1
-            for byte in range(low, low + high):
-                some[large] |= np.uint32(element(bitmap, at)) << 8 * byte
-                at += 1
-    return int(1 + low * count + at)
+            numbers[np.uint64(first + large)] |= _little_endian(coded, at, high) << np.uint64(
+                8 * low
+            )
+            at += high
+    return int(at)
+
+
+@inlined
+def in_vectors(count: int, room: int) -> int:
+    """The end of the whole vectors that cover `count` elements, or of those that have room."""
+    return min(count + LANES - 1, room) & -LANES
+
+
+@inlined
+def _little_endian(coded: Bytes, at: int, size: int) -> np.uint64:
+    """The number in 1 to 8 bytes."""
+    number = np.uint64(0)
+    if at + 8 <= len(coded):
+        number = np.uint64(_long_at(coded, at))
+        return number & ~np.uint64(0) >> np.uint64(64 - 8 * size)
+    for byte in range(size - 1, -1, -1):
+        number = number << np.uint64(8) | np.uint64(element(coded, at + byte))
+    return number
+
+
+@operation
+def _long_at(_: Any, coded: Any, at: Any) -> Any:
+    """The eight bytes from an offset on, as one number."""
+
+    def build(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        address = address_of(context, builder, coded, *arguments)
+        pointer = builder.bitcast(address, context.get_value_type(types.uint64).as_pointer())
+        return builder.load(pointer, align=1)
+
+    return types.uint64(coded, types.intp), build
 
 
 @inlined

@@ -115,9 +115,10 @@ def _unpack(
         if stop == first + 1 and words[records[first] + FLAGS] & TIDY and not len(negated):
             record = records[first]
             count = np.int64(words[record + ENTRIES])
-            own = sums[: 0 if size == 0 and words[record + FLAGS] & ONES else count]
-            if not (read_entries(words, record, target[:count], own) and _ascend(target[:count])):
+            own = sums[: 0 if size == 0 and words[record + FLAGS] & ONES else len(sums)]
+            if not (read_entries(words, record, target, own) and _ascend(target[:count])):
                 return row
+            own = own[:count]
         else:
             end = 0
             for at in range(first, stop):
@@ -125,7 +126,7 @@ def _unpack(
                 for line in range(_PREFETCHED_LINES):
                     prefetch(words, later + line * LINE_BYTES // 4)
                 start, end = end, end + words[records[at] + ENTRIES]
-                if not read_entries(words, records[at], columns[start:end], values[start:end]):
+                if not read_entries(words, records[at], columns[start:], values[start:]):
                     return row
                 for i in range(start, end if len(negated) and negated[at] else start):
                     values[i] = -values[i]

@@ -50,7 +50,7 @@ class Reader:
 def _decode(coded: NDArray[np.uint8], numbers: Numbers, block: int) -> int:
     at = 0
     for start in range(0, len(numbers), block):
-        used = planes.decode(coded[at:], numbers[start : start + block])
+        used = planes.decode(coded[at:], numbers[start:], min(block, len(numbers) - start))
         if used < 0:
             return -1
         at += used
