@@ -462,7 +462,6 @@ def test_every_copy_is_read_again_within_a_round_however_many_there_are(tmp_path
 def test_long_rows_in_many_files_are_joined_repaired_and_erased(tmp_path, monkeypatch):
     monkeypatch.setattr(compaction, "MANY_SEGMENTS", 10)
     monkeypatch.setattr(shards, "PART_BYTES", 2**21)
-    monkeypatch.setattr(shards, "SLICES_A_TASK", 2)
     columns = np.random.default_rng(0).geometric(0.01, (24, 80_000)).cumsum(axis=1)
 
     async def check(rows, keys):

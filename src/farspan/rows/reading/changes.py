@@ -25,7 +25,7 @@ from farspan.rows.reading.keyed import erased_after
 from farspan.rows.reading.shards import Shards
 from farspan.rows.segments.records import Offsets
 from farspan.rows.segments.unpacking import FLOATS, NARROWEST
-from farspan.rows.segments.versions import ROW, Hashes, Mask, Versions, combined
+from farspan.rows.segments.versions import ROW, Hashes, Mask, Versions, among, combined
 from farspan.rows.state import Ledger, Segment, State
 from farspan.rows.storage.store import Store
 from farspan.rows.table import retention
@@ -85,7 +85,7 @@ class Changes:
         def doubtful() -> Hashes:
             unsure = were_erased(held.key_hashes) | held.waits & (new.columns > old.columns)
             moved, inexact = np.array([*quarantines], np.uint64), _inexact(held, came, went, days)
-            return np.unique(np.concatenate([held.key_hashes[unsure], moved, inexact]))
+            return _union(held.key_hashes[unsure], moved, inexact)
 
         try:
             came, went = await both(
@@ -192,10 +192,16 @@ def _rows(parts: list[Versions]) -> NDArray[np.void]:
     return np.concatenate([np.empty(0, ROW), *(part.rows for part in parts)])
 
 
+def _union(*hashes: Hashes) -> Hashes:
+    """`np.unique` would build a hash table, which takes several times as long as a sort."""
+    ascending = np.sort(np.concatenate(hashes))
+    return np.delete(ascending, np.flatnonzero(ascending[1:] == ascending[:-1]))
+
+
 def _inexact(held: Held, came: list[Versions], went: list[Versions], days: _Days) -> Hashes:
     """The held rows that would gain or lose entries, where one side has more than counts."""
     rows = _rows(came + went)
-    rows = rows[np.isin(rows["hash"], held.key_hashes) & (days.windowed | ~rows["fresh"])]
+    rows = rows[among(rows["hash"], held.key_hashes) & (days.windowed | ~rows["fresh"])]
     exact = rows["counts"] & held.counts[held.key_hashes.searchsorted(rows["hash"])]
     return np.asarray(rows["hash"][~exact], np.uint64)
 
@@ -213,11 +219,9 @@ class _Plan(NamedTuple):
 def _plan(held: Held, read: tuple[list[Versions], ...], again: Hashes, windowed: bool) -> _Plan:
     """`read` has what came, what went, and those of the rows in `again` that exist."""
     came, went, whole = read
-    came, went = (
-        [part.where(~np.isin(part.hashes, again)) for part in own] for own in (came, went)
-    )
+    came, went = ([part.where(~among(part.hashes, again)) for part in own] for own in (came, went))
     rows, read_prints = _listed(came + went + whole, held.salt)
-    hashes = np.unique(np.concatenate([held.key_hashes, rows["hash"]]))
+    hashes = _union(held.key_hashes, rows["hash"])
     old, at = hashes.searchsorted(held.key_hashes), hashes.searchsorted(rows["hash"])
 
     prints = np.empty_like(hashes)
@@ -226,11 +230,11 @@ def _plan(held: Held, read: tuple[list[Versions], ...], again: Hashes, windowed:
         raise _Unknown
 
     sources = np.full(len(hashes), -1)
-    sources[old] = np.where(np.isin(held.key_hashes, again), -1, np.arange(len(old)))
+    sources[old] = np.where(among(held.key_hashes, again), -1, np.arange(len(old)))
     if not windowed:
         sources[at[rows["fresh"]]] = -1
     days, counts = np.append(held.day_counts, 0)[sources], np.append(held.counts, True)[sources]
-    signs = np.repeat([1, -1, 1], [len(_rows(own)) for own in (came, went, whole)])
+    signs = np.repeat([1, -1, 1], [sum(len(p.rows) for p in own) for own in (came, went, whole)])
     np.add.at(days, at, signs * rows["days"])
     counts[at[~rows["counts"]]] = False
     assert days.min(initial=0) >= 0, "a day goes only from a row that had it"

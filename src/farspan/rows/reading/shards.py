@@ -114,10 +114,8 @@ class Shards:
     ) -> Result:
         """Run `work` on these segments' records in a range of slots, less those that have ended."""
         days = {part.day for part in files.values()}
-        by_day = {
-            day: (retention.since_us(full_loads, day, FOREVER_US), day.toordinal() if day else 0)
-            for day in days
-        }
+        starts_us = retention.starts_us(full_loads, FOREVER_US)
+        by_day = {day: (starts_us[day], day.toordinal() if day else 0) for day in days}
         store = self._store
         ranges = [Range(file, max(start, s.start), min(stop, s.stop)) for file, s in files.items()]
         if slots:

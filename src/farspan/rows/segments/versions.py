@@ -84,8 +84,10 @@ class Versions(NamedTuple):
     def where(self, wanted: Mask) -> "Versions":
         """Some of the rows."""
         assert not len(self.negated)
+        if wanted.all():
+            return self
         own = self.records[np.repeat(wanted, self.rows["records"])]
-        return Versions(self.words, own, self.rows[wanted])
+        return Versions(self.words, own, self.rows.compress(wanted))
 
 
 def versions_at(
@@ -105,9 +107,16 @@ def versions_at(
     return Versions(words, found, rows[first_row:].copy())
 
 
+def among(hashes: Hashes, ascending: Hashes) -> Mask:
+    """`np.isin`, without its sorts."""
+    if not len(ascending):
+        return np.zeros(len(hashes), np.bool_)
+    return np.equal(ascending.take(ascending.searchsorted(hashes), mode="clip"), hashes)
+
+
 def combined(hashes: Hashes, added: list[Versions], subtracted: list[Versions]) -> Versions:
     """Rows with these ascending hashes, and all their records. It notes only their sizes."""
-    parts = [part.where(np.isin(part.hashes, hashes)) for part in added + subtracted]
+    parts = [part.where(among(part.hashes, hashes)) for part in added + subtracted]
     bases = offsets_of(np.array([len(part.words) for part in parts]))
     words = np.concatenate([part.words for part in parts])
     found = np.concatenate([part.records + base for part, base in zip(parts, bases, strict=False)])

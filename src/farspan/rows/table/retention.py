@@ -1,5 +1,6 @@
 """Which stored versions a cut reads, given full loads, corrections and the window."""
 
+from collections import defaultdict
 from collections.abc import Iterable
 from datetime import date
 
@@ -12,8 +13,16 @@ Period = tuple[int, int]  # the stamps from the first to the last
 
 def since_us(full_loads: Iterable[Receipt], day: date | None, cutoff_us: int) -> int:
     """The first stamp that counts at a cutoff: the start of the day's latest full load."""
-    ended = (load for load in full_loads if load.day == day and load.time_us <= cutoff_us)
-    return max((load.full_since_us or 0 for load in ended), default=0)
+    return starts_us(full_loads, cutoff_us)[day]
+
+
+def starts_us(full_loads: Iterable[Receipt], cutoff_us: int) -> defaultdict[date | None, int]:
+    """`since_us` for every day."""
+    starts: defaultdict[date | None, int] = defaultdict(int)
+    for load in full_loads:
+        if load.time_us <= cutoff_us:
+            starts[load.day] = max(starts[load.day], load.full_since_us or 0)
+    return starts
 
 
 def retired_by(ledger: Ledger, cutoff_us: int) -> list[Retirement]:
@@ -32,12 +41,11 @@ def unread(state: State, ledger: Ledger) -> list[Retirement]:
 
 def segments_of(ledger: Ledger, cut: Cut) -> dict[str, Segment]:
     """The segments that may have versions in a cut, by file."""
-    days = {day for day in ledger.days() if not (day and cut.first_day and day < cut.first_day)}
-    starts_us = {day: since_us(ledger.full_loads, day, cut.cutoff_us) for day in days}
+    starts, first_day = starts_us(ledger.full_loads, cut.cutoff_us), cut.first_day or date.min
     segments = {
         file: part
         for file, part in ledger.segments.items()
-        if part.day in days and part.has_stamps(starts_us[part.day], cut.cutoff_us)
+        if (part.day or first_day) >= first_day and part.has_stamps(starts[part.day], cut.cutoff_us)
     }
     return _without(segments, retired_by(ledger, cut.cutoff_us))
 
@@ -85,12 +93,12 @@ def unfinished(ledger: Ledger) -> list[Receipt]:
 
 def not_dropped(ledger: Ledger, receipts: Iterable[Receipt]) -> list[Receipt]:
     """Those of the batches that the window and finished full loads have left in the dataset."""
-    starts_us: dict[date | None, int] = {}
+    starts: dict[date | None, int] = {}
     for load in ledger.receipts.values():
         if load.full_since_us and load not in ledger.full_loads:
-            starts_us[load.day] = max(load.full_since_us, starts_us.get(load.day, 0))
+            starts[load.day] = max(load.full_since_us, starts.get(load.day, 0))
     return [
         each
         for each in receipts
-        if each.time_us >= starts_us.get(each.day, 0) and not ledger.has_expired(each.day)
+        if each.time_us >= starts.get(each.day, 0) and not ledger.has_expired(each.day)
     ]
