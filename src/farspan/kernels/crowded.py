@@ -263,7 +263,7 @@ def _kernel(lanes: int, whole: bool, exact: bool) -> Compiled:
                     stride //= item_bytes(panels)
                     for source in range(top, min(top + SLAB, line[_SOURCES])):
                         at = source * stride + low
-                        _fetch(side, at + 16 * stride, lanes)
+                        _fetch(side, at + 48 * stride, lanes)
                         if at + lanes <= (line[_SOURCES] - 1) * stride + m:
                             row = load_lanes(side, at, lanes)
                         else:
@@ -284,7 +284,7 @@ def _kernel(lanes: int, whole: bool, exact: bool) -> Compiled:
                         bounds, own_kinds, own_units = all_bounds[own], kinds[own], units[own]
                         for target in range(first, min(first + together, count)):
                             at = (offset + target) * width + low
-                            coming = array_at(sums + (at + 2 * width) * sum_bytes, INT32)
+                            coming = array_at(sums + (at + 4 * width) * sum_bytes, INT32)
                             for lane in range(0, lanes * (1 + exact), LINE_BYTES // 4):
                                 prefetch(coming, lane)
                             total, found = blank(floats, lanes), False

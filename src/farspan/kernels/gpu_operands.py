@@ -10,10 +10,9 @@ import numpy as np
 from farspan.kernels.card import Card
 from farspan.kernels.jit import Array, address, frozen, kernel
 from farspan.kernels.lists import (
+    bound_rows,
     claim,
-    close_runs,
-    count_columns,
-    open_runs,
+    place_runs,
     split_places,
     weigh,
     weight_limit,
@@ -87,12 +86,12 @@ def _list(
 ) -> None:
     """A value is `size` uint16. Bounds count from the tile's start."""
     for across, tile in enumerate(tiles):
+        if not turned:
+            bound_rows(tile, data, rows, places, all_bounds[across])
         both, stored, end = split_places(tile, data, rows, places), sections(tile, data, rows)[0], 0
         for part in range(2):
             own, bounds = both[part], all_bounds[across, part]
-            if turned:
-                count_columns(own, bits, bounds)
-                open_runs(bounds, len(bounds) - 1, end, 1)
+            place_runs(own, bits, turned, bounds, end, 1)
             for at, place in enumerate(own):
                 source, to = claim(place, bits, turned, end + at, 1, bounds)
                 sources[starts[across, 0] + to] = source
@@ -102,7 +101,6 @@ def _list(
                 elif part:
                     for word in range(size):
                         values[other + word] = array_at(stored, UINT16)[at * size + word]
-            close_runs(bounds, len(bounds) - 1, end)
             end += len(own)
 
 

@@ -10,6 +10,7 @@ An entry starts with a 32-bit word, whose low half is its source times `SOURCE_S
 
 import numpy as np
 
+from farspan.kernels.bits import ones_in, word_at
 from farspan.kernels.jit import Array, element, inlined
 from farspan.kernels.narrow import SLAB, unit_of
 from farspan.kernels.runs import (
@@ -23,7 +24,7 @@ from farspan.kernels.runs import (
     take_others,
 )
 from farspan.kernels.values import HEAVIEST, USUAL, multiple_at, whole_weight
-from farspan.kernels.vectors import array_at, blank, item_bytes, store
+from farspan.kernels.vectors import UINT8, UINT16, array_at, blank, item_bytes, store
 
 CHAIN, PAIRS, QUADS = range(3)  # for weights that are floats, int16 and unsigned bytes
 SOURCE_STEP = 16  # so that an address needs no shift
@@ -61,24 +62,48 @@ def split_places(tile: Array, data: int, rows: int, places: Array) -> tuple[Arra
 
 
 @inlined
-def count_columns(places: Array, bits: int, bounds: Array) -> None:
+def _count_columns(places: Array, bits: int, bounds: Array) -> None:
     for place in places:
         bounds[np.uint64(1 + (place & (1 << bits) - 1))] += 1
 
 
 @inlined
-def open_runs(bounds: Array, targets: int, start: int, step: int) -> None:
+def _open_runs(bounds: Array, start: int, step: int) -> None:
     """Replace each count by its run's start. Filling the run moves that on to its end."""
     bounds[0] = start
-    for target in range(1, targets + 1):
+    for target in range(1, len(bounds)):
         bounds[target], start = start, start + step * bounds[target]
 
 
 @inlined
-def close_runs(bounds: Array, targets: int, start: int) -> None:
-    """Give ends to the rows that have no entries."""
-    for target in range(targets + 1):
-        bounds[target] = start = max(start, bounds[target])
+def bound_rows(tile: Array, data: int, rows: int, ranks: Array, bounds: Array) -> None:
+    """The usual entries and the others before each row, in `bounds` (2, rows + 1)."""
+    _, lengths, _, flags, highs = sections(tile, data, rows)
+    words, count, others = highs - flags >> 3, 0, 0
+    for word in range(words + 1):
+        ranks[word], others = others, others + ones_in(word_at(array_at(flags, UINT8), 8 * word))
+    bounds[0, 0] = bounds[1, 0] = 0
+    for row in range(rows):
+        count += array_at(lengths, UINT16)[row]
+        others = count if tile[OTHERS] else 0
+        if words:
+            last = word_at(array_at(flags, UINT8), count >> 6 << 3) & (1 << (count & 63)) - 1
+            others = element(ranks, count >> 6) + ones_in(last)
+        bounds[0, row + 1], bounds[1, row + 1] = count - others, others
+
+
+@inlined
+def place_runs(
+    places: Array, bits: int, turned: bool, bounds: Array, start: int, step: int
+) -> None:
+    """Ready the bounds of a list for `claim`. Unless it is turned, they are from `bound_rows`."""
+    if turned:
+        bounds[:] = 0
+        _count_columns(places, bits, bounds)
+        _open_runs(bounds, start, step)
+    else:
+        for target in range(len(bounds)):
+            bounds[target] = start + step * bounds[target]
 
 
 @inlined
@@ -91,7 +116,6 @@ def claim(
         to = element(bounds, column + 1)
         bounds[np.uint64(column + 1)] = to + step
         return row, to
-    bounds[np.uint64(row + 1)] = to + step
     return column, to
 
 
@@ -99,7 +123,29 @@ def claim(
 def _value_at(values: int, size: int, table: Array, other: int) -> float:
     if size > 2:
         return float(multiple_at(values, size, other))
-    return float(element(table, code_at(values, size, other)))
+    return float(element(table, code_at(values, size, other) if size else USUAL))
+
+
+@inlined
+def _list_chain(
+    places: Array,
+    bits: int,
+    turned: bool,
+    size: int,
+    values: int,
+    table: Array,
+    scale: Array,
+    bounds: Array,
+    lists: Array,
+    floats: Array,
+    end: int,
+) -> None:
+    step = item_bytes(floats) // 2
+    for at, place in enumerate(places):
+        source, to = claim(place, bits, turned, end + at * step, step, bounds)
+        factor = _value_at(values, size, table, at) * element(scale, source)
+        lists[np.uint64(to)] = source * SOURCE_STEP
+        array_at(lists.ctypes.data + 4 * to, floats)[1] = factor
 
 
 @inlined
@@ -124,6 +170,8 @@ def list_rounded(
     """
     (rows, targets, bits), (unit, largest, in_bytes) = shape, weighed
     lists, floats, all_bounds, kinds, units = out
+    if not turned:
+        bound_rows(tile, data, rows, places, all_bounds)
     both, values = split_places(tile, data, rows, places), sections(tile, data, rows)[0]
     for part in range(2):
         own, bounds, size = both[part], all_bounds[part], tile[VALUE_BYTES] * part
@@ -132,18 +180,15 @@ def list_rounded(
         usual = table[USUAL] if len(own) and not part else 1.0
         kinds[part], units[part] = kind, unit * usual
         step = item_bytes(floats) // 2 if kind == CHAIN else 1
-        bounds[: targets + 1] = 0
-        if not len(own):
-            continue
-        if turned:
-            count_columns(own, bits, bounds)
-            open_runs(bounds, targets, end, step)
+        place_runs(own, bits, turned, bounds[: targets + 1], end, step)
         if kind == CHAIN:
-            for at, place in enumerate(own):
-                source, to = claim(place, bits, turned, end + at * step, step, bounds)
-                value = _value_at(values, size, table, at) if size else usual
-                lists[np.uint64(to)] = source * SOURCE_STEP
-                array_at(lists.ctypes.data + 4 * to, floats)[1] = value * element(scale, source)
+            source_of, to_list = (values, table, scale), (bounds, lists, floats, end)
+            if size > 1:
+                _list_chain(own, bits, turned, size, *source_of, *to_list)
+            elif size:  # constants make these two loops far shorter
+                _list_chain(own, bits, turned, 1, *source_of, *to_list)
+            else:
+                _list_chain(own, bits, turned, 0, *source_of, *to_list)
         elif part:
             for at, place in enumerate(own):
                 source, to = claim(place, bits, turned, end + at, 1, bounds)
@@ -158,8 +203,6 @@ def list_rounded(
             for at, place in enumerate(own):
                 source, to = claim(place, bits, False, end + at, 1, bounds)
                 lists[np.uint64(to)] = element(words, source)
-        if not turned:
-            close_runs(bounds, targets, end)
         end += len(own) * step
         store(lists, end, blank(lists, 4))
         end = end + 7 & -4
@@ -183,9 +226,9 @@ def list_exact(
     usual, others = split_places(tile, data, rows, places)
     bounds, values, size = all_bounds[0], sections(tile, data, rows)[0], tile[VALUE_BYTES]
     bounds[: targets + 1], kinds[0] = 0, PAIRS
-    count_columns(usual, bits, bounds)
-    count_columns(others, bits, bounds)
-    open_runs(bounds, targets, end, 1)
+    _count_columns(usual, bits, bounds)
+    _count_columns(others, bits, bounds)
+    _open_runs(bounds[: targets + 1], end, 1)
     value, mask = table[USUAL] if len(usual) else 0.0, (1 << bits) - 1
     for place in usual:
         source, to = claim(place, bits, True, 0, 1, bounds)

@@ -10,7 +10,7 @@ import numpy as np
 
 from farspan.kernels.jit import Array, element, frozen, inlined
 from farspan.kernels.narrow import common_unit
-from farspan.kernels.vectors import FLOAT32, FLOAT64, INT8, INT16, array_at
+from farspan.kernels.vectors import FLOAT32, FLOAT64, INT8, INT16, array_at, clamped
 
 USUAL = 1  # the code that takes no room, and the least time
 MOST_CODES = 1 << 16
@@ -101,6 +101,4 @@ def multiple_at(address: int, size: int, entry: int) -> np.float64:
 @inlined
 def whole_weight(factor: float, inverse: float) -> int:
     """An entry's weight in an exact product: towards zero, and no more than `HEAVIEST`."""
-    weight = factor * inverse
-    weight = weight if weight < HEAVIEST else float(HEAVIEST)
-    return int(weight if weight > -HEAVIEST else float(-HEAVIEST))
+    return int(clamped(factor * inverse, float(HEAVIEST)))

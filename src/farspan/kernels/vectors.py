@@ -322,6 +322,17 @@ def lane_or(_: Any, vector: Any) -> Any:
     return vector.dtype(vector), build
 
 
+@operation
+def clamped(_: Any, number: Any, limit: Any) -> Any:
+    """A float64 that is cut to the limit either way, without a branch. NaN becomes the limit."""
+
+    def build(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
+        below = call_llvm(builder, "llvm.minnum.f64", ir.DoubleType(), *arguments)
+        return call_llvm(builder, "llvm.maxnum.f64", below.type, below, builder.fneg(arguments[1]))
+
+    return types.float64(types.float64, types.float64), build
+
+
 @inlined
 def append(array: Array, place: int, value: Any) -> None:
     """Write to one of more streams than the CPU can follow, and ask for its next cache line."""
