@@ -5,16 +5,18 @@ import pytest
 import scipy.sparse as sp
 
 from farspan.kernels.device import CPU
-from farspan.kernels.narrow import fixed_type
+from farspan.kernels.narrow import fixed_type, real_type
 from farspan.kernels.products import (
     Narrow,
     add_loadings,
     add_scores,
     entries,
+    is_crowded,
     lay_out,
     loadings,
     mapped,
     narrow,
+    rows_of,
     scores,
     serves_both,
     transposed,
@@ -53,6 +55,12 @@ def dense(rng, rows, m, dtype, spread=0.5):
 
 def as_records(a, place):
     return Records.over(*map(place, packed(a)), a.values.shape[1], a.values.dtype)
+
+
+def scores_in_order(tiles, w, device=CPU):
+    z = np.zeros((rows_of(tiles), w.values.shape[1]), real_type(w.values))
+    add_scores([(tiles, z)], 0, w, device, in_order=True)
+    return z
 
 
 def summed(pairs, grid, width, groups=None, device=CPU, exact=False):
@@ -108,6 +116,7 @@ def product_bits(m=43, dtype=np.int8, device=CPU):
         w, grid = side(5000, octaves), np.full(5000, 0.0003 * 2**octaves)
         pairs = [(tiled(x, 4096), side(900, octaves)) for x in xs]
         yield from (scores(tiles, w, device).tobytes() for tiles, _ in pairs)
+        yield from (scores_in_order(tiles, w, device).tobytes() for tiles, _ in pairs)
         pairs = [(transposed(tiles), z) for tiles, z in pairs]
         yield summed(pairs, grid, 4096, device=device).tobytes()
         if dtype == np.int8:
@@ -175,6 +184,20 @@ def test_one_copy_of_about_a_byte_an_entry_serves_both_products(kind, size_bytes
     tiles = tiled(x, 8192)
     assert sum(array.nbytes for array in tiles) < size_bytes * x.nnz
     assert serves_both(tiles) and np.shares_memory(transposed(tiles)[-1], tiles[-1])
+
+
+@pytest.mark.parametrize("dtype", [np.int8, np.int16, np.float32, np.float64])
+@pytest.mark.parametrize("kind", KINDS)
+def test_no_other_row_changes_a_bit_of_scores_in_order(kind, dtype):
+    rng, fills = np.random.default_rng(0), np.full(9000, 0.02)
+    x, w = shard(rng, 700, fills, kind), dense(rng, len(fills), 43, dtype)
+    others = [shard(rng, 1, fills, "binary") * value for value in (1, 2, -1, 0.3, 300, 1e6)]
+    others += [shard(rng, 3700, fills, kind), sp.csr_array((9000, len(fills)))]
+    forms = [tiled(sp.vstack([own, x], "csr"), 4096) for own in others]
+    assert [*map(is_crowded, forms)] == [True] * 7 + [False]
+    alone = scores_in_order(tiled(x, 4096), w)
+    np.testing.assert_allclose(alone, x @ widen(w), atol=1e-4 * alone.std())
+    assert {scores_in_order(tiles, w)[-700:].tobytes() for tiles in forms} == {alone.tobytes()}
 
 
 @pytest.mark.parametrize("m", [29, 43, 254])

@@ -134,12 +134,48 @@ struct Runs {
   }
 };
 
-// sums += the runs times a slab of the dense side, whose rows take `pitch` times 16 bytes.
+// total += both runs as one chain, in the order of their sources, times a slab of the dense side,
+// whose rows take `pitch` times 16 bytes. Returns whether they have any entries.
+template <class Value, class Real>
+__device__ __forceinline__ bool add_in_order(
+    const Runs& runs, int slab, int piece, unsigned pitch, Real* total) {
+  const int LANES = 16 / sizeof(Value);
+  const Line& line = runs.line;
+  const uint4* rows = line.dense + (i64)slab * SLAB * pitch + piece;
+  const char* values = runs.values();
+  const int stops[2] = {runs.stop(0), runs.stop(1)};
+  int usual = runs.start(0), other = runs.start(1);
+  const bool any = usual < stops[0] || other < stops[1];
+  while (usual < stops[0] || other < stops[1]) {
+    const unsigned a = usual < stops[0] ? load(runs.sources, usual) : SLAB;
+    const unsigned b = other < stops[1] ? load(runs.sources, other) : SLAB, source = min(a, b);
+    union { uint4 bytes; Value values[LANES]; } row = {load(rows, source, pitch)};
+    const double value = a < b ? line.table[USUAL] : runs.value(values, other);
+    Real factor;
+    assign(factor, times(value, widened(load(line.scale + slab * SLAB, source))));
+#pragma unroll
+    for (int i = 0; i < LANES; i++) total[i] = fused(factor, (Real)row.values[i], total[i]);
+    usual += a < b, other += b < a;
+  }
+  return any;
+}
+
+// sums += an item's runs, times `inverse` and rounded.
 template <class Value, class Real, class Sum>
 __device__ __forceinline__ void add_runs(
-    const Runs& runs, int slab, int piece, unsigned pitch, Real inverse, Sum* sums) {
-  const int LANES = 16 / sizeof(Value);
-  const double lift = sizeof(Value) == 1 ? LIFT : 1;
+    Value, const Runs& runs, int slab, int piece, unsigned pitch, Real inverse, Sum* sums) {
+  Real total[16 / sizeof(Value)] = {};
+  if (!add_in_order<Value>(runs, slab, piece, pitch, total)) return;
+#pragma unroll
+  for (int i = 0; i < 16 / sizeof(Value); i++) add(sums[i], times(total[i], inverse));
+}
+
+// The same for int8, and for a row too. The two runs are summed apart, as integers if they can be.
+template <class Sum>
+__device__ __forceinline__ void add_runs(
+    signed char, const Runs& runs, int slab, int piece, unsigned pitch, float inverse, Sum* sums) {
+  typedef float Real;
+  const int LANES = 16;
   const Line& line = runs.line;
   const uint4* rows = line.dense + (i64)slab * SLAB * pitch + piece;
   const short* weights = line.weights + slab * SLAB;
@@ -159,11 +195,11 @@ __device__ __forceinline__ void add_runs(
         return load(weights, source) * (part ? (int)runs.value(values, entry) : 1);
       }, exact);
       Real unit;
-      assign(unit, times(part ? weighed.unit : times(weighed.unit, line.table[USUAL]), lift));
+      assign(unit, times(part ? weighed.unit : times(weighed.unit, line.table[USUAL]), LIFT));
 #pragma unroll
       for (int i = 0; i < LANES; i++) total[i] = fused(unit, (Real)exact[i], total[i]);
     };
-    if (sizeof(Value) == 1 && weighed.largest < (part ? line.weight_limit : HEAVIEST + 1)) {
+    if (weighed.largest < (part ? line.weight_limit : HEAVIEST + 1)) {
       if (!part && weighed.in_bytes) add_exactly(start, stop);
       else for (int low = start; low < stop; low += PAIR_ENTRIES) {
         add_exactly(low, min(low + PAIR_ENTRIES, stop));
@@ -173,27 +209,26 @@ __device__ __forceinline__ void add_runs(
 #pragma unroll 2
     for (int entry = start; entry < stop; entry++) {
       const unsigned source = load(runs.sources, entry);
-      union { uint4 bytes; Value values[LANES]; } row = {load(rows, source, pitch)};
+      union { uint4 bytes; signed char values[LANES]; } row = {load(rows, source, pitch)};
       const double value = part ? runs.value(values, entry) : line.table[USUAL];
       Real factor;
       assign(factor, times(value, widened(load(line.scale + slab * SLAB, source))));
 #pragma unroll
       for (int i = 0; i < LANES; i++) {
-        const Real own = lift == 1 ? (Real)row.values[i] : (Real)((int)row.values[i] * (int)LIFT);
-        total[i] = fused(factor, own, total[i]);
+        total[i] = fused(factor, (Real)(row.values[i] * (int)LIFT), total[i]);
       }
     }
   }
   Real factor;
-  assign(factor, times(widened(inverse), 1 / lift));
+  assign(factor, times(widened(inverse), 1 / LIFT));
 #pragma unroll
   for (int i = 0; i < LANES; i++) add(sums[i], times(total[i], factor));
 }
 
 // The same for exact loadings, in which each entry has its `whole_weight`.
-template <>
-__device__ __forceinline__ void add_runs<signed char, double, unsigned long long>(
-    const Runs& runs, int, int piece, unsigned pitch, double inverse, unsigned long long* sums) {
+__device__ __forceinline__ void add_runs(
+    signed char, const Runs& runs, int, int piece, unsigned pitch, double inverse,
+    unsigned long long* sums) {
   const Line& line = runs.line;
 #pragma unroll
   for (int part = 0; part < 2; part++) {
@@ -214,7 +249,7 @@ __device__ __forceinline__ void add_runs<signed char, double, unsigned long long
 }
 
 // Add some slabs of the dense side to the scores of a line's rows.
-template <class Value, class Real>
+template <class Value, class Real, bool IN_ORDER>
 __device__ __forceinline__ void scores(
     int m, unsigned pitch, const Line* lines, int first_slab, int stop_slab, Real* out) {
   const int LANES = 16 / sizeof(Value);
@@ -228,7 +263,9 @@ __device__ __forceinline__ void scores(
 #pragma unroll
   for (int i = 0; i < LANES; i++) if (i < left) sums[i] = out[i];
   for (int slab = first_slab; slab < stop_slab; slab++) {
-    add_runs<Value>(Runs(line, line.first_tile + slab, row), slab, piece, pitch, (Real)1, sums);
+    const Runs runs(line, line.first_tile + slab, row);
+    if (IN_ORDER) add_in_order<Value>(runs, slab, piece, pitch, sums);
+    else add_runs(Value(), runs, slab, piece, pitch, (Real)1, sums);
   }
 #pragma unroll
   for (int i = 0; i < LANES; i++) if (i < left) out[i] = sums[i];
@@ -252,7 +289,7 @@ __device__ __forceinline__ void loadings(
   Sum sums[LANES] = {};
   for (int line = task.first; line < task.stop; line++) {
     const Runs runs = of_column(lines[line], first + task.item);
-    add_runs<Value>(runs, 0, piece, pitch, __ldg(inverse + task.item), sums);
+    add_runs(Value(), runs, 0, piece, pitch, __ldg(inverse + task.item), sums);
   }
   out += (i64)task.item * m + piece * LANES;
 #pragma unroll
@@ -260,19 +297,20 @@ __device__ __forceinline__ void loadings(
 }
 
 #define KERNEL extern "C" __global__ void __launch_bounds__(256, 3)
-#define SCORES(name, Value, Real)                                                    \
+#define SCORES(name, Value, Real, IN_ORDER)                                          \
   KERNEL name(i64 m, i64 pitch, const Line* lines, i64 first, i64 stop, Real* out) { \
-    scores<Value>(m, pitch, lines, first, stop, out);                                \
+    scores<Value, Real, IN_ORDER>(m, pitch, lines, first, stop, out);                \
   }
 #define LOADINGS(name, Value, Real, Sum)                                                    \
   KERNEL name(i64 m, i64 pitch, const Line* lines, const Task* tasks, i64 count, i64 first, \
               const Real* inverse, Sum* out) {                                              \
     loadings<Value>(m, pitch, lines, tasks, count, first, inverse, out);                    \
   }
-SCORES(scores_int8, signed char, float)
-SCORES(scores_int16, short, float)
-SCORES(scores_float32, float, float)
-SCORES(scores_float64, double, double)
+SCORES(scores_apart, signed char, float, false)
+SCORES(scores_int8, signed char, float, true)
+SCORES(scores_int16, short, float, true)
+SCORES(scores_float32, float, float, true)
+SCORES(scores_float64, double, double, true)
 LOADINGS(loadings_int8, signed char, float, unsigned)
 LOADINGS(loadings_int16, short, float, unsigned)
 LOADINGS(loadings_float32, float, float, unsigned long long)

@@ -4,9 +4,10 @@ Some tiles are decoded into `lists`. Then the slab is copied into the cache a pa
 time, and each target's runs are summed in registers, scaled, and added to the target, after
 rounding if that holds integers.
 
-A run's sum is exact if the dense side is int8, and its entries' weights are small multiples of one
-unit. Otherwise it is one chain of fused multiply-adds. So under a weighting such as log1p, the
-usual entries are still summed as integers, and only the others take the chain.
+With an int8 dense side, a run's sum is exact if its weights are small multiples of one unit, and
+otherwise a chain of fused multiply-adds. So under a weighting such as log1p, the usual entries are
+still summed as integers, and only the others take the chain. With any other dense side, and for
+scores `in_order`, all entries take one chain, which for a row goes on from slab to slab.
 """
 
 import threading
@@ -41,13 +42,14 @@ from farspan.kernels.lists import (
     CHAIN,
     QUADS,
     SOURCE_STEP,
+    list_apart,
     list_exact,
-    list_rounded,
+    list_in_order,
     weigh,
 )
 from farspan.kernels.narrow import SLAB, Narrow, fixed_type
 from farspan.kernels.records import like, row_bytes
-from farspan.kernels.runs import ENTRIES, INDEX_FIELDS, OTHERS, OVERRUN, Crowded, slabs_of
+from farspan.kernels.runs import ENTRIES, INDEX_FIELDS, OVERRUN, Crowded, slabs_of
 from farspan.kernels.vectors import (
     FLOAT32,
     FLOAT64,
@@ -76,12 +78,14 @@ _thread = threading.local()
 
 # A line of the table through which one call reads all shards. It stands for some rows of one.
 _DATA, _TILES, _TILE_STRIDE, _ROWS, _WIDTH_BITS, _TABLE, _WEIGHT_LIMIT = range(7)
-_PLACES, _WORDS, _DENSE, _SCALE, _SOURCES, _ROW_BYTES = range(7, 13)
+_ROOM, _DENSE, _SCALE, _SOURCES, _ROW_BYTES = range(7, 12)
 
 Line = tuple[int, ...]
 
 
-def add_scores(shards: Sequence[tuple[Crowded, Array]], first: int, w: Narrow) -> None:
+def add_scores(
+    shards: Sequence[tuple[Crowded, Array]], first: int, w: Narrow, in_order: bool
+) -> None:
     """z += X[:, first : first + len(w)] @ w for each pair (X, z). Short shards share panels."""
     slabs = slice(first // SLAB, slabs_of(first + len(w.scale)))
     blocks = [(x, top, z[top : top + SLAB]) for x, z in shards for top in range(0, len(z), SLAB)]
@@ -95,7 +99,7 @@ def add_scores(shards: Sequence[tuple[Crowded, Array]], first: int, w: Narrow) -
         views = np.split(sums[:, : w.values.shape[1]], np.cumsum([*map(len, parts)])[:-1])
         for z, view in zip(parts, views, strict=True):
             view[:] = z
-        product.add(range(slabs.stop - slabs.start), ones, sums)
+        product.add(range(slabs.stop - slabs.start), ones, sums, in_order)
         for z, view in zip(parts, views, strict=True):
             z[:] = view
 
@@ -144,12 +148,11 @@ def _groups(sizes: list[int], most: int) -> list[int]:
 def _line(shard: Crowded, across: slice, top: int) -> Line:
     (rows, _, _, width), tiles = shard.shape.tolist(), shard.tiles[across, top // SLAB]
     assert tiles.strides[1:] == (8,) and tiles.shape[1] == INDEX_FIELDS
-    most = tiles.max(axis=0)
     return (
         *(address(shard.data), address(tiles), tiles.strides[0]),
         *(min(SLAB, rows - top), width.bit_length() - 1),
         *(address(shard.table), lists.weight_limit(shard.table)),
-        *(most[ENTRIES] + most[OTHERS] + OVERRUN, most[ENTRIES] + OVERRUN),
+        tiles[:, ENTRIES].max() + OVERRUN,
     )
 
 
@@ -167,8 +170,8 @@ class _Product:
         self._table, self._groups = np.array(lines, np.int64), np.array(groups, np.int64)
         self._dense, self._dtype, self._turned = dense, dtype, turned
         self._lanes = _lanes(dense.shape[1], dense.itemsize)
-        self._places = int(self._table[:, _PLACES].max())
-        self._entries = int(np.add.reduceat(self._table[:, _WORDS], groups[:-1]).max())
+        self._places = 2 * int(self._table[:, _ROOM].max())
+        self._entries = int(np.add.reduceat(self._table[:, _ROOM], groups[:-1]).max())
         self._lines = int(np.diff(groups).max())
 
     def zeros(self, targets: int) -> Array:
@@ -178,7 +181,7 @@ class _Product:
         sums.fill(0)
         return sums
 
-    def add(self, tiles: range, inverse: Array, sums: Array) -> None:
+    def add(self, tiles: range, inverse: Array, sums: Array, in_order: bool = False) -> None:
         """Add the products of these tiles of every line."""
         if not hasattr(_thread, "panel"):
             # Inside one huge page, a panel needs one TLB entry and spreads evenly over the cache.
@@ -187,7 +190,7 @@ class _Product:
         bounds, count = np.empty((self._lines, 2, BOUNDS), np.int32), (self._lines, 2)
         out = words, words.view(inverse.dtype), bounds, np.empty(count, np.int64), np.empty(count)
         scratch = np.empty(SLAB, np.int32), np.empty(self._places, np.int32), out
-        whole = self._dense.dtype == np.int8
+        whole = self._dense.dtype == np.int8 and not in_order
         run = _kernel(self._lanes, whole, whole and sums.dtype == np.int64)
         panel, m = _thread.panel.view(self._dense.dtype), self._dense.shape[1]
         work = self._table, self._groups, tiles.start, tiles.stop, self._turned
@@ -209,7 +212,7 @@ def _fetch(dense: Array, offset: int, lanes: int) -> None:
 
 @family
 def _kernel(lanes: int, whole: bool, exact: bool) -> Compiled:
-    """`whole` says that the dense side is int8. Quads are only faster than pairs."""
+    """`whole` says that int8 may be summed as integers. Quads are only faster than pairs."""
     pitch, lift = lanes // SOURCE_STEP, LIFT if whole else 1.0
     quads = int(whole and HAS_QUADS and not exact)
 
@@ -246,11 +249,13 @@ def _kernel(lanes: int, whole: bool, exact: bool) -> Compiled:
                 to = entries, floats, all_bounds[own], kinds[own], units[own]
                 if exact:
                     end = list_exact(tile, data, shape, values, scale, inverse, places, to, end)
+                elif not whole:
+                    end = list_in_order(tile, data, shape, turned, values, scale, places, to, end)
                 else:
-                    if whole and (turned or not own):
+                    if turned or not own:
                         weighed = weigh(scale, min(SLAB, line[_SOURCES] - top), words)
                     dense = scale, weighed, words
-                    end = list_rounded(
+                    end = list_apart(
                         tile, data, shape, turned, values, limit, *dense, places, to, end
                     )
 
@@ -288,7 +293,9 @@ def _kernel(lanes: int, whole: bool, exact: bool) -> Compiled:
                             for lane in range(0, lanes * (1 + exact), LINE_BYTES // 4):
                                 prefetch(coming, lane)
                             total, found = blank(floats, lanes), False
-                            for part in range(1 if exact else 2):
+                            if not whole and not turned:
+                                total = load_lanes(reals, at, lanes)
+                            for part in range(2 if whole and not exact else 1):
                                 entry = np.int64(element(bounds[part], target))
                                 stop = np.int64(element(bounds[part], target + 1))
                                 if entry == stop:
@@ -373,7 +380,9 @@ def _kernel(lanes: int, whole: bool, exact: bool) -> Compiled:
                             if turned:
                                 more = converted(total, fixed)
                                 store(integers, at, load_lanes(integers, at, lanes) + more)
-                            else:
+                            elif whole:
                                 store(reals, at, load_lanes(reals, at, lanes) + total)
+                            else:
+                                store(reals, at, total)
 
     return run

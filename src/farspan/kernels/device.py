@@ -29,11 +29,13 @@ class Device:
         self.name = name
         self.trouble = trouble  # why this is the CPU, though a GPU was asked for
 
-    def add_scores(self, shards: Sequence[tuple[Shard, Array]], first: int, w: Narrow) -> None:
+    def add_scores(
+        self, shards: Sequence[tuple[Shard, Array]], first: int, w: Narrow, in_order: bool
+    ) -> None:
         """z += X[:, first : first + len(w)] @ w for each (X, z). Each sum goes on from z's."""
         w = in_place(w)
         if crowds := [(x, z) for x, z in shards if isinstance(x, Crowded)]:
-            self._add_crowded_scores(crowds, first, w)
+            self._add_crowded_scores(crowds, first, w, in_order)
         for x, z in shards:
             if isinstance(x, Thin):
                 thin.add_scores(x, first, w, z)
@@ -59,9 +61,9 @@ class Device:
         return of_strip
 
     def _add_crowded_scores(
-        self, shards: Sequence[tuple[Crowded, Array]], first: int, w: Narrow
+        self, shards: Sequence[tuple[Crowded, Array]], first: int, w: Narrow, in_order: bool
     ) -> None:
-        crowded.add_scores(shards, first, w)
+        crowded.add_scores(shards, first, w, in_order)
 
     def _crowded_loadings(self, shards: Sequence[tuple[Crowded, Narrow]], exact: bool) -> Terms:
         return crowded.Loadings(shards, exact)

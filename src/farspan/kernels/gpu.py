@@ -40,10 +40,10 @@ class Gpu(Device):
         self._directions = Copies[Dense]()
 
     def _add_crowded_scores(
-        self, shards: Sequence[tuple[Crowded, Array]], first: int, w: Narrow
+        self, shards: Sequence[tuple[Crowded, Array]], first: int, w: Narrow, in_order: bool
     ) -> None:
         if self.trouble:
-            return super()._add_crowded_scores(shards, first, w)
+            return super()._add_crowded_scores(shards, first, w, in_order)
 
         def on_card(shard: Crowded, z: Array) -> tuple[tuple[Runs, int, Array], int]:
             if kept := self._kept(shard, turned=False):
@@ -54,10 +54,12 @@ class Gpu(Device):
         with self._watched():
             dense = self._directions.get(w, lambda: Dense(self._card, w))
             for batch in _batches((on_card(shard, z) for shard, z in shards), _BATCH_BYTES):
-                self._add_scores(batch, dense)
+                self._add_scores(batch, dense, in_order)
         return None
 
-    def _add_scores(self, batch: list[tuple[Runs, int, Array]], dense: Dense) -> None:
+    def _add_scores(
+        self, batch: list[tuple[Runs, int, Array]], dense: Dense, in_order: bool
+    ) -> None:
         """A row's slabs are added in their order, so their launches follow one another."""
         card, zs = self._card, [z for _, _, z in batch]
         *tops, rows = np.cumsum([0, *map(len, zs)]).tolist()
@@ -72,9 +74,12 @@ class Gpu(Device):
         ]
         table, slabs = card.copy_of(np.array(lines, np.int64)), slabs_of(dense.sources)
         step = max(1, _CACHED_BYTES // (SLAB * dense.row_bytes))
+        name = (
+            "scores_apart" if dense.dtype == np.int8 and not in_order else f"scores_{dense.dtype}"
+        )
         for low in range(0, slabs, step):
             words = table.ptr, low, min(low + step, slabs), sums.ptr
-            self._launch(f"scores_{dense.dtype}", dense, most, len(lines), *words)
+            self._launch(name, dense, most, len(lines), *words)
         for z, top in zip(zs, tops, strict=True):
             card.read(sums.ptr + top * row_bytes, z)
 

@@ -19,6 +19,7 @@ from farspan.kernels.runs import (
     OVERRUN,
     VALUE_BYTES,
     code_at,
+    read_codes,
     read_places,
     sections,
     take_others,
@@ -149,7 +150,7 @@ def _list_chain(
 
 
 @inlined
-def list_rounded(
+def list_apart(
     tile: Array,
     data: int,
     shape: tuple[int, int, int],
@@ -210,6 +211,37 @@ def list_rounded(
 
 
 @inlined
+def list_in_order(
+    tile: Array,
+    data: int,
+    shape: tuple[int, int, int],
+    turned: bool,
+    table: Array,
+    scale: Array,
+    places: Array,
+    out: tuple[Array, Array, Array, Array, Array],
+    end: int,
+) -> int:
+    """Like `list_apart`. All entries go in the first list, as a chain."""
+    (rows, targets, bits), (lists, floats, all_bounds, _, _) = shape, out
+    bounds, own, size = all_bounds[0][: targets + 1], places[: tile[ENTRIES]], tile[VALUE_BYTES]
+    values, lengths, lows, flags, highs = sections(tile, data, rows)
+    bounds[0] = 0
+    for row in range(0 if turned else rows):
+        bounds[row + 1] = bounds[row] + array_at(lengths, UINT16)[row]
+    read_places(lows, highs, len(own), places)
+    place_runs(own, bits, turned, bounds, end, item_bytes(floats) // 2)
+    to_list = table, scale, bounds, lists, floats, end
+    if size > 2:
+        _list_chain(own, bits, turned, size, values, *to_list)
+    else:
+        codes = np.int64(places[len(own) :].ctypes.data)
+        read_codes(tile, values, flags, places[len(own) :].view(np.uint16))
+        _list_chain(own, bits, turned, 2, codes, *to_list)
+    return end + len(own) * int(item_bytes(floats)) // 2
+
+
+@inlined
 def list_exact(
     tile: Array,
     data: int,
@@ -221,7 +253,7 @@ def list_exact(
     out: tuple[Array, Array, Array, Array, Array],
     end: int,
 ) -> int:
-    """Like `list_rounded`, turned. All entries go in the first list, with their `whole_weight`."""
+    """Like `list_apart`, turned. All entries go in the first list, with their `whole_weight`."""
     (rows, targets, bits), (lists, _, all_bounds, kinds, _) = shape, out
     usual, others = split_places(tile, data, rows, places)
     bounds, values, size = all_bounds[0], sections(tile, data, rows)[0], tile[VALUE_BYTES]

@@ -257,12 +257,19 @@ def scores(tiles: Tiles, w: Narrow, device: Device = CPU) -> Array:
 
 
 def add_scores(
-    shards: Sequence[tuple[Tiles, Array]], first: int, w: Narrow, device: Device = CPU
+    shards: Sequence[tuple[Tiles, Array]],
+    first: int,
+    w: Narrow,
+    device: Device = CPU,
+    in_order: bool = False,
 ) -> None:
     """z += X[:, first : first + len(w)] @ w for each pair (X, z).
 
     Ranges in their order give the bits of `scores`. A range has whole slabs, or ends with the
     columns. Short crowded shards are faster together, up to `crowded.SHARING_ROWS`.
+
+    `in_order` makes each score one chain of fused multiply-adds over its row's entries. Its bits
+    then depend on no other row, whatever form the shard has. Only int8 is ever summed otherwise.
     """
     stop, real = first + len(w.values), np.dtype(real_type(w.values))
     check(w, len(w.values))
@@ -271,7 +278,7 @@ def add_scores(
         check_output("z", z, (rows_of(tiles), w.values.shape[1]), real)
         if not 0 <= first < stop <= columns or first % SLAB or (stop % SLAB and stop < columns):
             raise ValueError(f"columns {first} to {stop} are not whole slabs of the {columns}")
-    device.add_scores([(_shard(tiles), z) for tiles, z in shards if z.size], first, w)
+    device.add_scores([(_shard(tiles), z) for tiles, z in shards if z.size], first, w, in_order)
 
 
 def rows_of(tiles: Tiles) -> int:

@@ -271,7 +271,8 @@ def _encode(
 
 
 @inlined
-def _read_codes(tile: Array, values: int, flags: int, codes: Array) -> None:
+def read_codes(tile: Array, values: int, flags: int, codes: Array) -> None:
+    """Those of all entries."""
     count, mixed, wide, taken = tile[ENTRIES], tile[OTHERS] < tile[ENTRIES], tile[VALUE_BYTES], 0
     _fill(codes, count, USUAL)
     for at in range(0, count if tile[OTHERS] else 0, 64):
@@ -312,7 +313,7 @@ def _decode(
             stored, lengths, lows, flags, highs = sections(tile, data, rows)
             read_places(lows, highs, tile[ENTRIES], places[count:])
             if size == 1:
-                _read_codes(tile, stored, flags, own_values[count:])
+                read_codes(tile, stored, flags, own_values[count:])
             else:
                 _copy(array_at(stored, UINT16), 0, own_values, count * size, tile[ENTRIES] * size)
             cursors[across, 0], cursors[across, 1] = count, lengths
