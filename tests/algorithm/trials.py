@@ -16,6 +16,7 @@ from unittest.mock import patch
 import numpy as np
 from msgspec.structs import replace
 
+from farspan.algorithm import sample
 from farspan.algorithm.layout import Layout
 from farspan.errors import Refused
 from farspan.report.accuracy import check
@@ -33,8 +34,11 @@ class Outcome(NamedTuple):
 
 
 def trial(seed: int, families=hard_inputs.FAMILIES, most_k: int = 200) -> Outcome:
-    """Two cases of five are treated as large jobs, which round coarsely and step sparingly."""
-    with patch.object(Layout, "small", seed % 5 > 1):
+    """Two cases of five are treated as large jobs, which round coarsely and step sparingly.
+
+    All may start from samples, however little that saves them.
+    """
+    with patch.object(Layout, "small", seed % 5 > 1), patch.object(sample, "_FEWEST_ENTRIES", 0):
         return _trial(seed, families, most_k)
 
 

@@ -108,9 +108,11 @@ class Coordinator:
         self._history.append(now)
         numbers, allowed = self._plan(now, shares)
         restart = []
-        deep = len(mix) + len(wanted) * (not last) > layout.most_basis  # a last would not repay it
-        if deep or widening:
+        growth = len(wanted) * (not last)  # a last round would not repay a restart
+        if len(mix) + growth > layout.most_basis or widening:
             restart = self._restart(moves, wanted, allowed)
+        elif self._span.unit.shape[1] + growth > layout.most_span:
+            self._narrow_span(moves, wanted)
         self._search.extend(wanted)
         inverse = reciprocal(now.values[wanted])
         chance = np.sqrt(self._columns.trace / self._columns.rows * inverse)
@@ -237,12 +239,22 @@ class Coordinator:
         allowed = np.ldexp(allowed, -_PRECISE_BITS * self._precise)
         return rounded(mix, steps, allowed / np.sqrt(max(len(mix), 1)))
 
-    def _restart(self, moves: Array, wanted: Array, allowed: Array) -> list[bytes]:
-        """Keep only the Ritz vectors and their last moves, as LOBPCG does every round."""
+    def _essentials(self, moves: Array, wanted: Array) -> tuple[Array, Array]:
+        """The mix of the Ritz vectors and their last moves, as in LOBPCG, and whose those are."""
         moves = self._span.unit @ (self._span.unit.T @ (self._overlap.basis @ moves))
-        layout, squares = self._layout, (moves * (self._overlap.basis @ moves)).sum(axis=0)
+        squares = (moves * (self._overlap.basis @ moves)).sum(axis=0)
         wanted = wanted[(squares > 0)[wanted] & ~self._overlap.cancels(moves, squares)[wanted]]
-        kept = np.hstack([self._mix, moves[:, wanted] / np.sqrt(squares[wanted])])
+        return np.hstack([self._mix, moves[:, wanted] / np.sqrt(squares[wanted])]), wanted
+
+    def _narrow_span(self, moves: Array, wanted: Array) -> None:
+        """Search only the essentials from now on. Unlike a restart, it costs sites nothing."""
+        kept, _ = self._essentials(moves, wanted)
+        unit = kept @ ritz.orthonormal(self._overlap.mixed(kept).basis, self._precise)
+        self._span = Span.of(unit, self._scatter.basis)
+
+    def _restart(self, moves: Array, wanted: Array, allowed: Array) -> list[bytes]:
+        """Have the sites replace their basis by its essentials."""
+        layout, (kept, wanted) = self._layout, self._essentials(moves, wanted)
         fine = np.r_[allowed, allowed[wanted]] / 4
         packed = [
             self._rounded(kept, fine),

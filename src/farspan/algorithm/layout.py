@@ -109,8 +109,13 @@ class Layout:
 
     @property
     def most_basis(self) -> int:
-        """The columns that the basis may reach. A deeper one saves rounds, but slows each."""
-        return min(max(3 * self.width, _EASY_EIGENPROBLEM), _MOST_BLOCKS * self.width)
+        """The columns that the basis may reach. A deeper one slows each round."""
+        return _MOST_BLOCKS * self.width
+
+    @property
+    def most_span(self) -> int:
+        """The directions of the basis that Rayleigh-Ritz may search, while all sites wait."""
+        return max(3 * self.width, _EASY_EIGENPROBLEM)
 
     @property
     def merged_rank(self) -> int:

@@ -7,6 +7,7 @@ import numpy as np
 
 from farspan.algorithm.rounding import COARSE, EXACT
 from farspan.algorithm.rows import Product, Rows
+from farspan.algorithm.sample import HEAVY
 from farspan.arrays import Array, reciprocal
 from farspan.codec import matrices
 from farspan.codec.exact import pack
@@ -20,7 +21,6 @@ _NEGLIGIBLE = 1e-12  # share of the largest eigenvalue
 _MOST_CANCELLING = 1e4  # in a whitening, beyond which its Gram matrix needs float64
 _MOST_CHANCE = 100  # a row's squared length over the weak eigenvalues, for coarse products
 _ITEMS_PER_DIRECTION, _GAIN_PER_PASS = 3000, 30  # that two passes cope with, and each further one
-_HEAVY = 8  # items for each direction that do not count: a few strong directions may cover them
 _LOCAL_ERROR = 0.2
 
 Axes = Callable[[], Awaitable[tuple[Array, Array]]]
@@ -35,7 +35,7 @@ def local_passes(rows: Rows) -> int:
     m = rows.layout.m
     if rows.layout.textbook:
         return 4
-    passes, covered, items = 2, _ITEMS_PER_DIRECTION * m, rows.columns.effective_count(_HEAVY * m)
+    passes, covered, items = 2, _ITEMS_PER_DIRECTION * m, rows.columns.effective_count(HEAVY * m)
     while covered < items:
         passes, covered = passes + 1, covered * _GAIN_PER_PASS
     return passes
@@ -52,11 +52,13 @@ def principal_axes(gram: Array, count: int) -> tuple[Array, Array]:
     return values, axes * reciprocal(values)
 
 
-async def local_svd(rows: Rows, z: Block, known: list[Block]) -> tuple[Block, list[Block]]:
-    """Shifted subspace iteration on the site's own rows, from random scores, outside `known`.
+async def local_svd(
+    rows: Rows, weight: float, z: Block, known: list[Block]
+) -> tuple[Block, list[Block]]:
+    """Shifted subspace iteration from random scores, outside the `known` ones.
 
-    Returns X'Z for orthonormal Z, a rotation of the right singular vectors times their values.
-    Also what can be dropped once that has been sent.
+    Each of the `rows` stands for `weight` of the site's. Returns X'Z for orthonormal Z, a rotation
+    of the right singular vectors times their values. Also what can be dropped once that is sent.
     """
     last = local_passes(rows) - 1
     known_axes = {precise: _whitened(rows, known, precise) for precise in (False, True)}
@@ -71,7 +73,8 @@ async def local_svd(rows: Rows, z: Block, known: list[Block]) -> tuple[Block, li
         coarse = rows.columns.trace / rows.columns.rows < _MOST_CHANCE * level
         precision = COARSE if coarse else EXACT
         white = mixed([*known, z], mix, precision.mixing)
-        product = rows.loadings(f"local {number}", white, rows.count, precision)
+        factors = np.full(z.width, np.sqrt(weight) if number == last else 1.0)
+        product = rows.loadings(f"local {number}", white, rows.count, precision, factors)
         spent = [z]
         if number < last:
             z = _iterate(rows, number, product, level)

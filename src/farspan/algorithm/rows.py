@@ -1,5 +1,6 @@
 """A site's centred rows X, as the two products X S and X'Z. The centring never densifies."""
 
+import copy
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import Any, NamedTuple
@@ -79,6 +80,7 @@ class Rows:
         self.float_type = np.float64 if layout.textbook else np.float32
         self.matrix = matrix
         self.tiles = matrix.tiles
+        self.shards = matrix.raw.units  # this node's
         self.scale = scale
         self._shares = shares
         self._forward = Forward(site, layout, columns, matrix, scale, grid.loads)
@@ -100,6 +102,14 @@ class Rows:
         shape = await site.compute(Shape.of, columns, job.layout, count, len(holders))
         grid = await site.compute(plan, site.members, holders, split.holders, shape)
         return cls(site, job, split, columns, count, matrix, scale, shares, grid)
+
+    def sample(self, shards: int) -> "Rows":
+        """The first shards. Rows go to shards by their keys' hashes, so they are a fair sample."""
+        sample = copy.copy(self)
+        sample.count = self.count * shards // len(self.shard_holders)  # about
+        sample.shard_holders = self.shard_holders[:shards]
+        sample.shards = [shard for shard in self.shards if shard < shards]
+        return sample
 
     async def shares(self, strip: int) -> Array:
         """The site's part of each item's entries, in an open job."""
@@ -190,7 +200,7 @@ class Rows:
         """The site's `gram_rows` of some scores."""
 
         async def score_all() -> None:  # so that no block waits for another's strips
-            first = self.tiles.units[:1]  # a node scores all its shards at once
+            first = self.shards[:1]  # a node scores all its shards at once
             await together(block.part(shard) for block in [*old, *new] for shard in first)
 
         async def term(shard: int) -> Deferred:
@@ -199,7 +209,7 @@ class Rows:
             return partial(gram_rows, *parts, precise)
 
         values = sum(block.width for block in [*old, *new]) * self.count // len(self.shard_holders)
-        return total(self.site, name, self.tiles.units, term, read_bytes=4 * values)
+        return total(self.site, name, self.shards, term, read_bytes=4 * values)
 
     async def _sizes(self) -> Array:
         """Powers of two just above each item's typical term, and above its length: (2, D).
@@ -263,7 +273,7 @@ class Rows:
 
         z = self._by_row(np.multiply, z)
         product, operands = self._integer_loadings(name, z, precision.dtype, steps_of_tiles)
-        score_sums = total(self.site, f"sums of {name}", self.tiles.units, score_sum)
+        score_sums = total(self.site, f"sums of {name}", self.shards, score_sum)
         return Product(Block(z.width, part), self._by_row(np.divide, product.scores))
 
     def _by_row(self, operation: np.ufunc, z: Block) -> Block:

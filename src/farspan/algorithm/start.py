@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from farspan.algorithm import sample
 from farspan.algorithm.job import Source
 from farspan.algorithm.layout import Layout
 from farspan.algorithm.local_svd import local_svd
@@ -15,6 +16,7 @@ from farspan.algorithm.parent import Packed, read_parent
 from farspan.algorithm.probes import Probes, job_probes, random_directions
 from farspan.algorithm.rows import Directions, Rows
 from farspan.codec.exact import pack
+from farspan.concurrency import both
 from farspan.dataflow.blocks import Block
 from farspan.dataflow.messages import expect, note
 from farspan.dataflow.parts import Parts
@@ -47,11 +49,15 @@ async def begin(rows: Rows, source: Source) -> Start:
         means = Parts(rows.site, "parent's mean", rows.split.holders, read_mean)
     rank = layout.summary_rank(len(rows.site.sites))
     probes = job_probes(rows, rank if basis else 0)
-    noise = probes.search if basis else random_directions(rows, "local start", rank).scores
-    summary, spent = await local_svd(rows, noise, [block.scores for block in basis])
+    some = sample.of(rows)
+    noise = probes.search if basis else random_directions(some, "local start", rank).scores
+    weight = len(rows.shard_holders) / len(some.shard_holders)
+    summary, spent = await local_svd(some, weight, noise, [block.scores for block in basis])
     source.begin("merge")
-    merged, layout, room = await merge(rows, layout, summary, means)
-    return Start([*basis, merged], layout, room, spent, probes)
+    (merged, layout, room), unseen = await both(
+        merge(rows, layout, summary, means), sample.unseen(rows, probes.fixed.scores)
+    )
+    return Start([*basis, merged], layout, max(room, unseen), spent, probes)
 
 
 async def _with_spares(rows: Rows, source: Source) -> Layout:
