@@ -119,7 +119,7 @@ class _Reading:
         yield _family("rpc_sent_bytes_total", "Sent inside the site", "method", rpc.sent_bytes)
         tiles, scratch = self.engine.tiles, self.engine.scratch
         yield _family("tile_rows_total", "Of shards whose tiles last", "how", tiles.counts)
-        yield _family("tile_rows_kept", "For the next job", "order", tiles.kept_rows())
+        yield _family("tile_rows_kept", "For the next job", "dataset", tiles.kept_rows())
         moved = {"read": scratch.files.read_bytes, "written": scratch.files.written_bytes}
         yield _family("scratch_bytes_total", "Of jobs' files beyond the memory", "how", moved)
         meaning = "Values that failed their checksum, and were made again"
