@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 import scipy.sparse as sp
 
-from farspan.algorithm.matrix import single
+from farspan.algorithm.matrix import Matrix, single
 from farspan.sim import inprocess
 from farspan.sim.inprocess import fit
 from farspan.specs import SolverSettings, Weighting
@@ -68,6 +68,19 @@ def test_each_shard_is_read_once(kind, policy, monkeypatch):
     settings = SolverSettings(rounds=1, max_privacy_cost=1)
     fit([rows_of(kind)], K, settings, weighting=WEIGHTINGS[3], policy=policy)
     assert reads == {(shard, 4): 1 for shard in range(4)}
+
+
+@pytest.mark.parametrize(("value", "is_rewritten"), [(1, False), (9, False), (60_000, True)])
+def test_items_that_almost_all_rows_have_leave_counts_in_place(value, is_rewritten, monkeypatch):
+    rewrites, rewritten = [], Matrix.rewritten
+    monkeypatch.setattr(Matrix, "rewritten", lambda *a: rewrites.append(a) or rewritten(*a))
+    x = long_rows(np.random.default_rng(0), 20_000, 2000, 2)[:, :200].toarray().astype(float)
+    x[:, :3] = value
+    x[0, 1] = x[1:4, 2] = value - 1
+    result = fit([sp.csr_array(x[:15_000]), sp.csr_array(x[15_000:])], K)
+    best = np.linalg.eigvalsh(np.cov(x.T))[-K:].sum()
+    assert (x @ result.components.T).var(axis=0, ddof=1).sum() > 0.999 * best
+    assert abs(result.components[:, :3]).max() < 1e-3 and bool(rewrites) == is_rewritten
 
 
 def test_rounding_to_single_precision_is_float32s_at_any_scale():

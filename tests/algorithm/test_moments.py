@@ -1,5 +1,7 @@
 """The moments and weighting against dense arithmetic."""
 
+from fractions import Fraction
+
 import numpy as np
 import pytest
 import scipy.sparse as sp
@@ -7,7 +9,8 @@ import scipy.sparse as sp
 from farspan.algorithm import moments
 from farspan.dataflow.messages import Message
 from farspan.dataflow.site import Address
-from farspan.kernels.tally import Tally
+from farspan.kernels import products
+from farspan.kernels.tally import Tally, add_words
 from farspan.sim.inprocess import fit
 from farspan.specs import SolverSettings, Weighting
 from farspan.weighting import inverse_frequency, weigh
@@ -69,6 +72,20 @@ def test_ones_are_counted_among_other_values_and_past_a_byte():
     assert np.array_equal(total, dense.sum(axis=0).filled(0))
     np.testing.assert_allclose(spread, (dense.var(axis=0) * count).filled(0), atol=1e-9)
     assert np.hstack(site_tallies(shards, [[4, 1], [3], [2, 0]])).tobytes() == found.tobytes()
+
+
+@pytest.mark.parametrize("scaled", [False, True])
+def test_counts_are_tallied_exactly_however_large_and_alike(scaled):
+    rng, unit = np.random.default_rng(0), 2.0**-16
+    x = rng.integers(1, 2 ** rng.integers(1, 17, 60), (5000, 60)) * (rng.random((5000, 60)) < 0.5)
+    x[:, :3], x[7, 1], x[:, 2] = 65_535, 65_534, 0
+    factors, rows = 2.0 ** -rng.integers(1 + scaled, size=5000), sp.csr_array(x)
+    (piece,) = products.pieces(products.lay_out(rows.indptr, rows.indices, rows.data, 60, WIDTH))
+    add_words(piece, unit, factors if scaled else None, sums := np.zeros((60, 4), np.int64))
+    for column, *found in zip(x.T * factors, *moments.tally_of_words(sums, unit), strict=True):
+        own = [Fraction(value) for value in column if value]
+        spread = sum(value**2 for value in own) - sum(own) ** 2 / max(len(own), 1)
+        assert found == [len(own), sum(own), pytest.approx(float(spread), rel=1e-14, abs=0)]
 
 
 @pytest.mark.parametrize("idf", [False, True])

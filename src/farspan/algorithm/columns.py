@@ -6,13 +6,14 @@ from functools import wraps
 import numpy as np
 
 from farspan.algorithm.layout import Layout
-from farspan.algorithm.moments import UNUSED, unpack_mean
+from farspan.algorithm.moments import OFF_CENTRE, UNUSED, unpack_mean
 from farspan.arrays import Array
 from farspan.dataflow.messages import Message
 from farspan.errors import Refused
 from farspan.kernels.jit import frozen
 
 _MOST_KEPT_COLUMNS = 2**20
+_MILDLY_FULL = 2**10  # the full columns' uncentred squares, over the kth largest spread
 _BELOW_ALL_LEVELS = -2200  # that a float64 spread can have
 _EVENNESS_16THS = 3  # rounding steps follow spread ** (3 / 8), so rare items get finer ones
 _HIGHEST_LEVEL = 24  # relative to the median, above which steps get no coarser
@@ -68,6 +69,7 @@ class Columns:
         self.total_spread = float(spreads.sum())
         self.used: Array = self.level != UNUSED
         self.full: Array = full[self.used[full]]
+        self._spared = False
         places = np.concatenate(levels).astype(np.intp) - UNUSED
         counts = np.bincount(places, np.concatenate(level_counts)).astype(np.int64)
         self._levels: Array = np.flatnonzero(counts) + UNUSED
@@ -106,6 +108,16 @@ class Columns:
         fields = np.zeros(1), mean, level, full, bits, level[:1], np.array([layout.columns])
         return Columns([[sizes, *fields]], layout)
 
+    def spare_mild_centring(self) -> None:
+        """Count no column as full, if their means cost the products only a few of float32's bits.
+
+        Such are items that almost every row has. Call this before anything else.
+        """
+        if len(self.full):
+            squares = self.rows * np.square(self.mean[self.full] * self.scale).sum()
+            if squares <= np.ldexp(_MILDLY_FULL, self.kth_spread_exponent()):
+                self._spared, self.full = True, self.full[:0]
+
     def _by_level(self, table: Array, levels: Array) -> Array:
         """Unused columns get the table's first entry."""
         return table.take(np.subtract(levels, _BELOW_ALL_LEVELS, dtype=np.intp), mode="clip")
@@ -135,6 +147,13 @@ class Columns:
     def length(self, strip: int) -> Array:
         """The length of each scaled, centred column, or a little more. It is 0 if unused."""
         return self._by_level(self._lengths, self.level[self._layout.span(strip)])
+
+    def stored_length(self, strip: int) -> Array:
+        """`length`, or more if the mean that a column keeps in its entries is past `OFF_CENTRE`."""
+        if not self._spared:
+            return self.length(strip)
+        least = abs(self.centre(strip)) * np.sqrt(self.rows / OFF_CENTRE)
+        return np.asarray(np.maximum(self.length(strip), least))
 
     def entry_size(self, strip: int) -> Array:
         """About the root mean square of each column's scaled entries."""

@@ -16,6 +16,7 @@ from farspan.arrays import Array
 from farspan.dataflow.parts import Parts
 from farspan.dataflow.site import Arrays, Site, Take, nothing, whole
 from farspan.kernels import products
+from farspan.kernels.patch import PIECE_ENTRIES
 from farspan.kernels.tally import add_sizes
 
 Entries = tuple[Array, Array, Array]
@@ -138,7 +139,8 @@ class Matrix:
 
     def pieces(self, raw: Arrays) -> Iterator[products.Piece]:
         """Those of f(V), from tiles of V."""
-        for piece in products.pieces(raw):
+        for span in products.spans(raw, PIECE_ENTRIES):
+            piece = products.piece(raw, span)
             if len(piece.table):
                 yield piece._replace(table=self._table(piece.table))
             else:

@@ -221,7 +221,7 @@ class Rows:
         share = np.sqrt((1 << at_once.bit_length() - 1) / columns.rows)
 
         def of_strip(strip: int) -> Array:
-            entry, length = columns.entry_size(strip), columns.length(strip)
+            entry, length = columns.entry_size(strip), columns.stored_length(strip)
             term = np.clip(length * share, entry, _LARGEST_TERM * entry)
             sizes = np.array([term, length], np.float32)
             powers: Array = np.ldexp(np.sign(sizes), np.frexp(sizes)[1])

@@ -65,6 +65,8 @@ class Snapshot:
         pooled = await pooling.moments(matrix, size)
         if (rows := pooled.columns.rows) < 2:
             raise Refused(f"the snapshot has {rows} rows, and a variance needs 2 or more")
+        if matrix.counts:
+            pooled.columns.spare_mild_centring()
         return await self._rows(pooled.columns, matrix, size[0], pooling.shares(pooled)), matrix
 
     async def _read(self) -> tuple[Matrix, Array]:

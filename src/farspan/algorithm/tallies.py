@@ -18,10 +18,9 @@ from farspan.dataflow.parts import Parts, on_every_node
 from farspan.dataflow.site import Arrays
 from farspan.kernels import products
 from farspan.kernels.tally import WORD_BITS, Tally, add_words
+from farspan.kernels.values import MOST_CODES
 from farspan.specs import Weighting
 from farspan.weighting import divisors, transformed
-
-_LARGEST_COUNT = 2**16 - 1
 
 
 class Tallies:
@@ -70,11 +69,8 @@ class Tallies:
         site, matrix, span = self._site, self._matrix, self._layout.band(band)
 
         def add(tiles: Arrays, factors: Array | None, sums: Array) -> None:
-            in_units = (
-                np.ones(products.rows_of(tiles)) if factors is None else factors
-            ) / self._unit
             for piece in matrix.pieces(tiles):
-                add_words(piece, in_units, sums[piece.first :][: piece.columns])
+                add_words(piece, self._unit, factors, sums[piece.first :][: piece.columns])
 
         async def of_some(first: int) -> Array:
             sums = np.zeros((span.stop - span.start, 4), np.int64)
@@ -92,7 +88,7 @@ def _unit(weighting: Weighting) -> float:
     """A power of two, in which every weighted count fits a word."""
     if weighting.values != "log1p" and weighting.row_norm == "none":
         return 1.0
-    largest = transformed(np.array([_LARGEST_COUNT], np.float64), weighting)
+    largest = transformed(np.array([MOST_CODES - 1], np.float64), weighting)
     if weighting.row_norm != "none":
         largest /= divisors(largest, weighting)
     return math.ldexp(1.0, math.frexp(largest[0] * (1 + 2**-20))[1] - WORD_BITS)

@@ -6,7 +6,7 @@ import numpy as np
 
 from farspan.kernels.jit import Array, check_output, element, frozen, kernel
 from farspan.kernels.products import Piece
-from farspan.kernels.vectors import append, prefetch
+from farspan.kernels.vectors import append, load_lanes, prefetch, store
 
 CARRY = 256
 WORD_BITS = 32
@@ -84,16 +84,31 @@ def add_sizes(piece: Piece, item_factors: Array, squares: Array, peaks: Array) -
     _add_sizes(*map(frozen, piece[2:]), factors, squares, peaks)
 
 
-def add_words(piece: Piece, row_factors: Array, sums: Array) -> None:
+def add_words(piece: Piece, unit: float, row_factors: Array | None, sums: Array) -> None:
     """Add a piece of counts to its columns' int64 sums (columns, 4), exactly.
 
-    A term is a value times its row's factor, rounded to a whole word. The sums are the number of
+    A term is a value times any factor of its row, in whole units that fit a word.
+    The sums are the number of
     terms, their total, and the totals of their squares' high and low words.
     """
     check_output("sums", sums, (piece.columns, 4), np.dtype(np.int64))
-    if len(row_factors) != len(piece.indptr) - 1:
+    csr, words = tuple(map(frozen, piece[2:5])), sums.reshape(-1).view(np.uint64)
+    if row_factors is None:
+        table, codes = np.zeros(4 * len(piece.table), np.uint64), np.arange(len(piece.table))
+        each = frozen(np.array([0, len(codes)])), frozen(codes, np.int32), frozen(codes, np.uint16)
+        _add_words(*each, frozen(piece.table), np.array([1 / unit]), table)
+        _add_from_table(*csr[1:], table, words)
+    elif len(row_factors) == len(piece.indptr) - 1:
+        _add_words(*csr, frozen(piece.table), row_factors / unit, words)
+    else:
         raise ValueError(f"{len(row_factors)} factors came with {len(piece.indptr) - 1} rows")
-    _add_words(*map(frozen, piece[2:]), frozen(row_factors), sums.reshape(-1).view(np.uint64))
+
+
+@kernel
+def _add_from_table(items: Array, codes: Array, table: Array, sums: Array) -> None:
+    for entry, item in enumerate(items):
+        at, own = 4 * np.int64(item), load_lanes(table, 4 * np.int64(element(codes, entry)), 4)
+        store(sums, at, load_lanes(sums, at, 4) + own)
 
 
 @kernel

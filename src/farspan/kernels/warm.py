@@ -88,7 +88,7 @@ def _lay_out(crowded: bool, value: float) -> None:
         ):
             tally.add_sizes(own, np.empty(0), *np.zeros((2, _SIDE)))
         if len(piece.table):
-            tally.add_words(piece, np.ones(_SIDE), np.zeros((_SIDE, 4), np.int64))
+            tally.add_words(piece, 1.0, None, np.zeros((_SIDE, 4), np.int64))
     if products.is_counts(tiles):
         patch.patched(tiles, np.arange(_SIDE), products.entries(tiles), _SIDE, _SIDE)
     rows.Renumbering(np.arange(1), _SIDE).rows(*products.entries(tiles))
