@@ -125,16 +125,18 @@ def test_a_day_leaves_the_tiles_before_it_expires_and_with_no_job(run):
 
 
 @pytest.mark.parametrize("window_days", [None, 2])
-def test_a_node_that_was_down_sheds_erased_rows_before_it_confirms(run, monkeypatch, window_days):
+@pytest.mark.parametrize("down", [False, True])
+def test_a_node_sheds_erased_rows_before_it_confirms(run, monkeypatch, window_days, down):
     @run(window_days)
     async def story(node):
         await node.job("first")
         before = node.files()
-        await node.site.stop("n1")
-        await node.rows.put("d", "erase", Batch.erasing(np.arange(7)), 0)
-        await eventually(lambda: node.rows.holdings("d").erasures[0].rewritten)
         monkeypatch.setattr(lasting, "_TICK_S", 3600)
-        await node.site.start("n1")
+        await (node.site.stop if down else node.site.restart)("n1")
+        await node.rows.put("d", "erase", Batch.erasing(np.arange(7)), 0)
+        if down:
+            await eventually(lambda: node.rows.holdings("d").erasures[0].rewritten)
+            await node.site.start("n1")
         await node.erased()
         assert not node.files() & before and node.cache.kept_rows() == {"d": 93}
 
@@ -157,7 +159,8 @@ def test_tiles_of_an_old_disk_go_at_the_start(run, tmp_path, event):
         await node.site.stop("n1")
         shutil.copytree(old_disk, node.folder, dirs_exist_ok=True)
         await node.site.start("n1")
-        await eventually(lambda: not node.files() & before)
+        await eventually(lambda: not node.cache.chore())
+        assert not node.files() & before
 
 
 def test_tiles_with_a_load_that_the_site_has_lost_are_not_used(run):

@@ -54,7 +54,11 @@ class Node:
         Credentials(host, self.rows.store.reserves.release_where_full)
         Members(host, self._needed_for, self.rows.outdate_copies)
         self.process.chores.append(self._copying_ledger)
-        self.process.chores += [self.rows.sweeper.chore, self.versions.chore]
+        self.process.chores += [
+            self.rows.sweeper.chore,
+            self.versions.chore,
+            self.engine.tiles.chore,
+        ]
 
     async def start(self, listener: socket.socket | None = None) -> None:
         await self.host.start()

@@ -119,7 +119,8 @@ class TileCache:
         self._running: dict[str, str] = {}  # each job's dataset
         self._numbers = count()
         self._shedding = asyncio.Lock()
-        self._dropped = bool(scratch.found)  # whether files may wait to be deleted
+        self._unchecked = bool(scratch.found)  # whether those may have rows that must go
+        self._dropped = False  # whether files may wait to be deleted
         for key, label in scratch.found.items():
             try:
                 slot, content = _unlabelled(label)
@@ -132,6 +133,10 @@ class TileCache:
         scratch.make_room = self._make_room
         rows.store.caches.append(self._confirm)
         host.keep_running("runtime.tend_tiles", self._tend)
+
+    def chore(self) -> str | None:
+        """What must still happen before the node is ready."""
+        return "it is taking erased and expired rows out of its tiles" if self._unchecked else None
 
     def open(self, job: str, dataset: str) -> None:
         """Note that a job may use a dataset's tiles."""
@@ -229,6 +234,9 @@ class TileCache:
     async def _tend(self) -> None:
         log = self._host.log
         await log.until(lambda: log.caught_up)
+        if self._unchecked:
+            await self._confirm()
+            self._unchecked = False
         while True:
             await asyncio.sleep(_TICK_S)
             await self._shed()
