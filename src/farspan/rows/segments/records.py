@@ -137,6 +137,14 @@ def write_rows(
     (key_offsets, key_data), (indptr, indices, values) = keys, csr
     end = np.int64(0)  # not a literal, for which numba would compile every callee again
     for position in range(len(order)):
+        if position + AHEAD < len(order):  # rows come in the order of their hashes
+            later, soon = order[position + AHEAD], order[position + AHEAD // 2]
+            prefetch(hashes, later)
+            prefetch(key_offsets, later)
+            prefetch(indptr, later)
+            prefetch(key_data, key_offsets[soon])
+            prefetch(indices, indptr[soon])
+            prefetch(values, indptr[soon])
         row, order[position] = order[position], end
         key = key_data[key_offsets[row] : key_offsets[row + 1]]
         set_long(words, end, hashes[row])
