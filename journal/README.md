@@ -189,6 +189,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 
 - [How rows are stored](row-storage.md)
 - [Packing rows](row-packing.md)
+- [Folding a row's days](folding-days.md)
 - [Zones and a third copy](zones.md)
 - [Deleting a dataset needs every site](deleting-a-dataset.md)
 

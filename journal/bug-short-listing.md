@@ -10,3 +10,4 @@
   So must a read of a whole file, and every copy must have the log's size. Otherwise the other copy is asked, and the first is checked against its digest. That also catches another file under
   a copy's name, whose own checksums pass. The check is by read, since the log has no count for a cut: that depends on which keys its files share. See tests/rows/test_counts.py.
 - **Cost.** Stubs are cached for all of a half-compacted file, and the records of a checked answer are counted.
+- **Since then,** [the stubs have gone](folding-days.md#the-change-between-two-cuts), with their test. Reads of pages are still held against the log.

@@ -145,3 +145,15 @@ This is an independent, model-run review. The tests that it tightened were run, 
 
 `algorithm/test_grid.py` expected 4 to 16 groups for the full target on 64 nodes. A group of one now needs no second copy, so it expects exactly 64.
 The old range is checked on 2M rows, where a grid still pays.
+
+## Tests that changed when the stubs went
+
+The author of these changes made this list.
+
+| test under `tests/rows/` | change | as strict? |
+| --- | --- | --- |
+| `test_stubs.py` | `test_changes.py` compares patched rows with whole ones, entry by entry, through the same kinds of change and quarantines. | Yes |
+| `test_counts.py`, a short listing | It now shortens an answer of pages. | For whole files. Pages of a part of a file were never counted, and have their checksums. |
+| `test_counts.py`, crafted digests and their key | Removed, as no digest decides anything. `test_changes.py` tries two keys with one hash. | The mechanism is gone. |
+| `test_compaction_races.py`, cached stubs | Removed. `test_changes.py` runs with compaction going on. | The mechanism is gone. |
+| `test_faults.py`, long rows | It no longer sets `SLICES_A_TASK`, which is gone. `test_unpacking.py` and `test_changes.py` join shards of several parts. | Yes |
