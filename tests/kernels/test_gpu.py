@@ -1,4 +1,7 @@
-"""A GPU gives the CPU's bits, whether it keeps the shards or they stream."""
+"""A GPU gives the CPU's bits, whether it keeps the shards or they stream.
+
+Without a GPU, the kernels are compiled for the host, which tests all but CuPy and the PTX.
+"""
 
 import weakref
 from concurrent.futures import ThreadPoolExecutor
@@ -9,18 +12,17 @@ import scipy.sparse as sp
 
 from farspan.errors import Unavailable
 from farspan.kernels import gpu as gpu_module
-from farspan.kernels.card import Card
 from farspan.kernels.device import CPU
 from farspan.kernels.gpu import Gpu
 from farspan.kernels.narrow import real_type
 from farspan.kernels.products import Narrow, add_scores, mapped, rows_of, scores, transposed
 from tests.kernels.test_products import KINDS, as_records, dense, product_bits, shard, summed, tiled
-from tests.support.gpu import needs_gpu
+from tests.support.gpu import AnyCard, needs_any_card
 
-pytestmark = needs_gpu
+pytestmark = needs_any_card
 
 
-class WatchedCard(Card):
+class WatchedCard(AnyCard):
     """Knows its launches and its memory, and can be made to fail or to seem full."""
 
     def __init__(self):
@@ -148,9 +150,9 @@ def test_the_largest_whole_sums(card, value, weight):
 
 
 def test_threads_share_one_copy_which_goes_with_its_arrays(card, monkeypatch):
-    copies, copy = [], gpu_module.Runs
-    monkeypatch.setattr(gpu_module, "Runs", lambda *given: copies.append(1) or copy(*given))
     rng, gpu = np.random.default_rng(0), Gpu(card)
+    copies, copy = [], gpu_module.Runs.__init__
+    monkeypatch.setattr(gpu_module.Runs, "__init__", lambda *a: copies.append(copy(*a)))
     tiles = tiled(shard(rng, 900, np.full(5000, 0.02), "binary"), 4096)
     w = as_records(dense(rng, 5000, 43, np.int8), lambda a: a)
     with ThreadPoolExecutor(8) as pool:

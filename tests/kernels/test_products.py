@@ -8,6 +8,7 @@ from farspan.kernels.device import CPU
 from farspan.kernels.narrow import fixed_type, real_type
 from farspan.kernels.products import (
     Narrow,
+    Summing,
     add_loadings,
     add_scores,
     entries,
@@ -57,9 +58,9 @@ def as_records(a, place):
     return Records.over(*map(place, packed(a)), a.values.shape[1], a.values.dtype)
 
 
-def scores_in_order(tiles, w, device=CPU):
+def scores_by(summing, tiles, w, device=CPU):
     z = np.zeros((rows_of(tiles), w.values.shape[1]), real_type(w.values))
-    add_scores([(tiles, z)], 0, w, device, in_order=True)
+    add_scores([(tiles, z)], 0, w, device, summing)
     return z
 
 
@@ -116,7 +117,8 @@ def product_bits(m=43, dtype=np.int8, device=CPU):
         w, grid = side(5000, octaves), np.full(5000, 0.0003 * 2**octaves)
         pairs = [(tiled(x, 4096), side(900, octaves)) for x in xs]
         yield from (scores(tiles, w, device).tobytes() for tiles, _ in pairs)
-        yield from (scores_in_order(tiles, w, device).tobytes() for tiles, _ in pairs)
+        for summing in Summing.IN_ORDER, Summing.ROUNDED:
+            yield from (scores_by(summing, tiles, w, device).tobytes() for tiles, _ in pairs)
         pairs = [(transposed(tiles), z) for tiles, z in pairs]
         yield summed(pairs, grid, 4096, device=device).tobytes()
         if dtype == np.int8:
@@ -174,6 +176,8 @@ def test_the_largest_whole_sums_do_not_overflow(value, weight):
         w = Narrow(np.tile(np.int8([-128, 127]), (length, 16)), scale)
         z = scores(tiled(sp.csr_array(full), 4096), w)
         np.testing.assert_allclose(z, full.astype(float) @ widen(w), rtol=1e-4)
+        rounded = scores_by(Summing.ROUNDED, tiled(sp.csr_array(full), 4096), w)
+        np.testing.assert_allclose(rounded, full.astype(float) @ widen(w), rtol=1e-4)
 
 
 @pytest.mark.parametrize(
@@ -186,18 +190,22 @@ def test_one_copy_of_about_a_byte_an_entry_serves_both_products(kind, size_bytes
     assert serves_both(tiles) and np.shares_memory(transposed(tiles)[-1], tiles[-1])
 
 
-@pytest.mark.parametrize("dtype", [np.int8, np.int16, np.float32, np.float64])
+@pytest.mark.parametrize(
+    ("summing", "dtype"),
+    [(Summing.ROUNDED, "i1"), *((Summing.IN_ORDER, t) for t in ("i1", "i2", "f4", "f8"))],
+)
 @pytest.mark.parametrize("kind", KINDS)
-def test_no_other_row_changes_a_bit_of_scores_in_order(kind, dtype):
+def test_no_other_row_changes_a_bit_of_a_private_score(kind, summing, dtype):
     rng, fills = np.random.default_rng(0), np.full(9000, 0.02)
     x, w = shard(rng, 700, fills, kind), dense(rng, len(fills), 43, dtype)
     others = [shard(rng, 1, fills, "binary") * value for value in (1, 2, -1, 0.3, 300, 1e6)]
     others += [shard(rng, 3700, fills, kind), sp.csr_array((9000, len(fills)))]
     forms = [tiled(sp.vstack([own, x], "csr"), 4096) for own in others]
     assert [*map(is_crowded, forms)] == [True] * 7 + [False]
-    alone = scores_in_order(tiled(x, 4096), w)
-    np.testing.assert_allclose(alone, x @ widen(w), atol=1e-4 * alone.std())
-    assert {scores_in_order(tiles, w)[-700:].tobytes() for tiles in forms} == {alone.tobytes()}
+    alone = scores_by(summing, tiled(x, 4096), w)
+    error = 1e-4 if summing is Summing.ROUNDED else 1e-6
+    assert np.linalg.norm(alone - x @ widen(w)) < error * np.linalg.norm(alone)
+    assert {scores_by(summing, tiles, w)[-700:].tobytes() for tiles in forms} == {alone.tobytes()}
 
 
 @pytest.mark.parametrize("m", [29, 43, 254])

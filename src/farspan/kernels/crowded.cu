@@ -6,7 +6,9 @@
 typedef long long i64;
 
 const int SLAB = 4096, PAIR_ENTRIES = 512, HEAVIEST = 32767, USUAL = 1;
+enum Summing { FASTEST, IN_ORDER, ROUNDED };  // as in summing.py
 const double LIFT = 16777216;
+const float LEAST_SCALE = 0x1p-100f;
 
 // What `weigh` makes of a slab's scales.
 struct Weighed { double unit, largest, in_bytes; };
@@ -36,6 +38,7 @@ PTX(plus, float, "=f", "add.rn.f32 %0, %1, %2;", (float a, float b), "f"(a), "f"
 PTX(plus, double, "=d", "add.rn.f64 %0, %1, %2;", (double a, double b), "d"(a), "d"(b))
 PTX(times, float, "=f", "mul.rn.f32 %0, %1, %2;", (float a, float b), "f"(a), "f"(b))
 PTX(times, double, "=d", "mul.rn.f64 %0, %1, %2;", (double a, double b), "d"(a), "d"(b))
+PTX(over, float, "=f", "div.rn.f32 %0, %1, %2;", (float a, float b), "f"(a), "f"(b))
 PTX(fused, float, "=f", "fma.rn.f32 %0, %1, %2, %3;", (float a, float b, float c),
     "f"(a), "f"(b), "f"(c))
 PTX(fused, double, "=d", "fma.rn.f64 %0, %1, %2, %3;", (double a, double b, double c),
@@ -248,8 +251,44 @@ __device__ __forceinline__ void add_runs(
   }
 }
 
+// sums += both runs of a row, with the weights rounded as by `list_rounded`.
+__device__ __forceinline__ void add_rounded(
+    const Runs& runs, int slab, int piece, unsigned pitch, float* sums) {
+  const Line& line = runs.line;
+  const uint4* rows = line.dense + (i64)slab * SLAB * pitch + piece;
+  const char* values = runs.values();
+  const int count = runs.stop(0) - runs.start(0) + runs.stop(1) - runs.start(1);
+  if (!count) return;
+  auto weight_of = [&](int part, int entry, unsigned source) {
+    const double value = part ? runs.value(values, entry) : line.table[USUAL];
+    return narrowed(times(value, widened(load(line.scale + slab * SLAB, source))));
+  };
+  int most = 0, exact[16] = {};
+#pragma unroll
+  for (int part = 0; part < 2; part++) {
+    for (int entry = runs.start(part), stop = runs.stop(part); entry < stop; entry++) {
+      const float weight = weight_of(part, entry, load(runs.sources, entry));
+      most = max(most, __float_as_int(weight) & 0x7FFFFFFF);
+    }
+  }
+  const float largest = __int_as_float(most);
+  const float heaviest = HEAVIEST * PAIR_ENTRIES / max(count, PAIR_ENTRIES);
+  const float inverse = largest >= LEAST_SCALE ? over(heaviest, largest) : 0;
+#pragma unroll
+  for (int part = 0; part < 2; part++) {
+    auto whole = [&](int entry, unsigned source) {
+      return __float2int_rn(times(weight_of(part, entry, source), inverse));
+    };
+    const int start = runs.start(part), stop = runs.stop(part);
+    if (start < stop) sum_exactly(runs.sources, start, stop, rows, pitch, whole, exact);
+  }
+  const float unit = over(largest, heaviest);
+#pragma unroll
+  for (int i = 0; i < 16; i++) sums[i] = fused(unit, (float)exact[i], sums[i]);
+}
+
 // Add some slabs of the dense side to the scores of a line's rows.
-template <class Value, class Real, bool IN_ORDER>
+template <class Value, class Real, Summing SUMMING>
 __device__ __forceinline__ void scores(
     int m, unsigned pitch, const Line* lines, int first_slab, int stop_slab, Real* out) {
   const int LANES = 16 / sizeof(Value);
@@ -264,7 +303,8 @@ __device__ __forceinline__ void scores(
   for (int i = 0; i < LANES; i++) if (i < left) sums[i] = out[i];
   for (int slab = first_slab; slab < stop_slab; slab++) {
     const Runs runs(line, line.first_tile + slab, row);
-    if (IN_ORDER) add_in_order<Value>(runs, slab, piece, pitch, sums);
+    if (SUMMING == IN_ORDER) add_in_order<Value>(runs, slab, piece, pitch, sums);
+    else if (SUMMING == ROUNDED) add_rounded(runs, slab, piece, pitch, (float*)sums);
     else add_runs(Value(), runs, slab, piece, pitch, (Real)1, sums);
   }
 #pragma unroll
@@ -297,20 +337,21 @@ __device__ __forceinline__ void loadings(
 }
 
 #define KERNEL extern "C" __global__ void __launch_bounds__(256, 3)
-#define SCORES(name, Value, Real, IN_ORDER)                                          \
+#define SCORES(name, Value, Real, SUMMING)                                           \
   KERNEL name(i64 m, i64 pitch, const Line* lines, i64 first, i64 stop, Real* out) { \
-    scores<Value, Real, IN_ORDER>(m, pitch, lines, first, stop, out);                \
+    scores<Value, Real, SUMMING>(m, pitch, lines, first, stop, out);                 \
   }
 #define LOADINGS(name, Value, Real, Sum)                                                    \
   KERNEL name(i64 m, i64 pitch, const Line* lines, const Task* tasks, i64 count, i64 first, \
               const Real* inverse, Sum* out) {                                              \
     loadings<Value>(m, pitch, lines, tasks, count, first, inverse, out);                    \
   }
-SCORES(scores_apart, signed char, float, false)
-SCORES(scores_int8, signed char, float, true)
-SCORES(scores_int16, short, float, true)
-SCORES(scores_float32, float, float, true)
-SCORES(scores_float64, double, double, true)
+SCORES(scores_int8_fastest, signed char, float, FASTEST)
+SCORES(scores_int8_rounded, signed char, float, ROUNDED)
+SCORES(scores_int8_in_order, signed char, float, IN_ORDER)
+SCORES(scores_int16_in_order, short, float, IN_ORDER)
+SCORES(scores_float32_in_order, float, float, IN_ORDER)
+SCORES(scores_float64_in_order, double, double, IN_ORDER)
 LOADINGS(loadings_int8, signed char, float, unsigned)
 LOADINGS(loadings_int16, short, float, unsigned)
 LOADINGS(loadings_float32, float, float, unsigned long long)

@@ -4,10 +4,9 @@ Some tiles are decoded into `lists`. Then the slab is copied into the cache a pa
 time, and each target's runs are summed in registers, scaled, and added to the target, after
 rounding if that holds integers.
 
-With an int8 dense side, a run's sum is exact if its weights are small multiples of one unit, and
-otherwise a chain of fused multiply-adds. So under a weighting such as log1p, the usual entries are
-still summed as integers, and only the others take the chain. With any other dense side, and for
-scores `in_order`, all entries take one chain, which for a row goes on from slab to slab.
+`Summing.FASTEST` sums a run as integers if its weights are small multiples of one unit, and else as
+a chain of fused multiply-adds. So under a weighting such as log1p, the usual entries are still
+summed as integers, and only the others take the chain.
 """
 
 import threading
@@ -40,18 +39,21 @@ from farspan.kernels.jit import (
 from farspan.kernels.lists import (
     BOUNDS,
     CHAIN,
+    PAIR_ENTRIES,
     QUADS,
     SOURCE_STEP,
+    Lists,
     list_apart,
     list_exact,
     list_in_order,
+    list_rounded,
     weigh,
 )
 from farspan.kernels.narrow import SLAB, Narrow, fixed_type
 from farspan.kernels.records import like, row_bytes
 from farspan.kernels.runs import ENTRIES, INDEX_FIELDS, OVERRUN, Crowded, slabs_of
+from farspan.kernels.summing import Summing
 from farspan.kernels.vectors import (
-    FLOAT32,
     FLOAT64,
     INT32,
     INT64,
@@ -69,9 +71,6 @@ from farspan.kernels.vectors import (
 
 PANEL_BYTES = 128
 SHARING_ROWS = 2 * SLAB  # of scores, for each copy of a panel
-PAIR_ENTRIES = 512  # whose sum fits int32
-_TURNED_ROWS = SLAB  # of the short shards that add to an item's sums while the L1 cache has those
-_TURNED_TARGETS = 32  # that the L1 cache has
 _HUGE_PAGE_BYTES = 2 << 20
 _MASKS = np.array([0, 0xFF, 0xFFFF, 0xFFFFFF, -1], np.int32)  # of so many bytes
 _thread = threading.local()
@@ -84,7 +83,7 @@ Line = tuple[int, ...]
 
 
 def add_scores(
-    shards: Sequence[tuple[Crowded, Array]], first: int, w: Narrow, in_order: bool
+    shards: Sequence[tuple[Crowded, Array]], first: int, w: Narrow, summing: Summing
 ) -> None:
     """z += X[:, first : first + len(w)] @ w for each pair (X, z). Short shards share panels."""
     slabs = slice(first // SLAB, slabs_of(first + len(w.scale)))
@@ -94,12 +93,12 @@ def add_scores(
         lines = [(*_line(x, slabs, top), *_side(w, 0, len(w.scale))) for x, top, _ in blocks[group]]
         parts = [z for _, _, z in blocks[group]]
         ones = np.ones(sum(map(len, parts)), parts[0].dtype)
-        product = _Product(lines, [0, len(lines)], like(w), ones.dtype, turned=False)
+        product = _Product(lines, [0, len(lines)], like(w), ones.dtype, summing, turned=False)
         sums = product.zeros(len(ones))
         views = np.split(sums[:, : w.values.shape[1]], np.cumsum([*map(len, parts)])[:-1])
         for z, view in zip(parts, views, strict=True):
             view[:] = z
-        product.add(range(slabs.stop - slabs.start), ones, sums, in_order)
+        product.add(range(slabs.stop - slabs.start), ones, sums)
         for z, view in zip(parts, views, strict=True):
             z[:] = view
 
@@ -117,9 +116,10 @@ class Loadings:
             for x, z in shards
             for top in range(0, len(z.scale), SLAB)
         ]
-        groups, dense = _groups([line[_ROWS] for line in lines], _TURNED_ROWS), like(shards[0][1])
+        groups, dense = list(range(len(lines) + 1)), like(shards[0][1])
         self._m, self._fixed = dense.shape[1], fixed_type(dense, exact)
-        self._product = _Product(lines, groups, dense, np.dtype(self._fixed), turned=True)
+        summing = (Summing.EXACT if exact else Summing.FASTEST).of(dense)
+        self._product = _Product(lines, groups, dense, np.dtype(self._fixed), summing, turned=True)
         self._strip_width, self._width = shards[0][0].shape[2:].tolist()
 
     def __call__(self, strip: int, inverse: Array) -> Iterator[list[Array]]:
@@ -162,15 +162,22 @@ def _side(dense: Narrow, first: int, count: int) -> Line:
 
 
 class _Product:
-    """Groups of lines. A group's lines share the dense side, or if `turned` they share the sums."""
+    """Groups of lines. A group has one dense side, and its lines share out the sums."""
 
     def __init__(
-        self, lines: list[Line], groups: list[int], dense: Array, dtype: np.dtype, turned: bool
+        self,
+        lines: list[Line],
+        groups: list[int],
+        dense: Array,
+        dtype: np.dtype,
+        summing: Summing,
+        turned: bool,
     ) -> None:
         self._table, self._groups = np.array(lines, np.int64), np.array(groups, np.int64)
         self._dense, self._dtype, self._turned = dense, dtype, turned
         self._lanes = _lanes(dense.shape[1], dense.itemsize)
-        self._places = 2 * int(self._table[:, _ROOM].max())
+        self._run = _kernel(self._lanes, summing)
+        self._places = 3 * int(self._table[:, _ROOM].max()) + 2 * SLAB  # with float64 weights
         self._entries = int(np.add.reduceat(self._table[:, _ROOM], groups[:-1]).max())
         self._lines = int(np.diff(groups).max())
 
@@ -181,7 +188,7 @@ class _Product:
         sums.fill(0)
         return sums
 
-    def add(self, tiles: range, inverse: Array, sums: Array, in_order: bool = False) -> None:
+    def add(self, tiles: range, inverse: Array, sums: Array) -> None:
         """Add the products of these tiles of every line."""
         if not hasattr(_thread, "panel"):
             # Inside one huge page, a panel needs one TLB entry and spreads evenly over the cache.
@@ -190,12 +197,10 @@ class _Product:
         bounds, count = np.empty((self._lines, 2, BOUNDS), np.int32), (self._lines, 2)
         out = words, words.view(inverse.dtype), bounds, np.empty(count, np.int64), np.empty(count)
         scratch = np.empty(SLAB, np.int32), np.empty(self._places, np.int32), out
-        whole = self._dense.dtype == np.int8 and not in_order
-        run = _kernel(self._lanes, whole, whole and sums.dtype == np.int64)
         panel, m = _thread.panel.view(self._dense.dtype), self._dense.shape[1]
         work = self._table, self._groups, tiles.start, tiles.stop, self._turned
         fixed = np.empty(0, sums.dtype if self._turned else fixed_type(panel))
-        run(*work, m, panel, *scratch, inverse, address(sums), sums.shape[1], fixed)
+        self._run(*work, m, panel, *scratch, inverse, address(sums), sums.shape[1], fixed)
 
 
 def _lanes(m: int, item_bytes: int) -> int:
@@ -211,10 +216,12 @@ def _fetch(dense: Array, offset: int, lanes: int) -> None:
 
 
 @family
-def _kernel(lanes: int, whole: bool, exact: bool) -> Compiled:
-    """`whole` says that int8 may be summed as integers. Quads are only faster than pairs."""
-    pitch, lift = lanes // SOURCE_STEP, LIFT if whole else 1.0
-    quads = int(whole and HAS_QUADS and not exact)
+def _kernel(lanes: int, summing: Summing) -> Compiled:
+    """Quads are only faster than pairs."""
+    apart, in_order = summing is Summing.FASTEST, summing is Summing.IN_ORDER
+    rounded, exact = summing is Summing.ROUNDED, summing is Summing.EXACT
+    pitch, lift, quads = lanes // SOURCE_STEP, LIFT if apart else 1.0, int(apart and HAS_QUADS)
+    whole = not in_order
 
     @kernel
     def run(
@@ -224,10 +231,10 @@ def _kernel(lanes: int, whole: bool, exact: bool) -> Compiled:
         stop_tile: int,
         turned: bool,
         m: int,
-        panels: Array,
+        panel: Array,
         words: Array,
         places: Array,
-        out: tuple[Array, Array, Array, Array, Array],
+        out: Lists,
         inverse: Array,
         sums: int,
         width: int,
@@ -245,144 +252,125 @@ def _kernel(lanes: int, whole: bool, exact: bool) -> Compiled:
                 tile = array_at(line[_TILES] + across * line[_TILE_STRIDE], INT64)
                 shape = line[_ROWS], len(inverse) if turned else line[_ROWS], line[_WIDTH_BITS]
                 values, data = array_at(line[_TABLE], FLOAT64), line[_DATA]
-                scale, limit = array_at(line[_SCALE] + 4 * top, FLOAT32), line[_WEIGHT_LIMIT]
+                sources, limit = min(SLAB, line[_SOURCES] - top), line[_WEIGHT_LIMIT]
+                scale = array_at(line[_SCALE] + 4 * top, words.view(np.float32))[:sources]
                 to = entries, floats, all_bounds[own], kinds[own], units[own]
                 if exact:
                     end = list_exact(tile, data, shape, values, scale, inverse, places, to, end)
-                elif not whole:
+                elif rounded:
+                    end = list_rounded(tile, data, line[_ROWS], values, scale, places, to, end)
+                elif in_order:
                     end = list_in_order(tile, data, shape, turned, values, scale, places, to, end)
                 else:
                     if turned or not own:
-                        weighed = weigh(scale, min(SLAB, line[_SOURCES] - top), words)
+                        weighed = weigh(scale, sources, words)
                     dense = scale, weighed, words
                     end = list_apart(
                         tile, data, shape, turned, values, limit, *dense, places, to, end
                     )
 
-            targets = len(inverse) if turned else SLAB
-            together = _TURNED_TARGETS if turned and len(group) > 1 else SLAB
             for low in range(0, width, lanes):
-                filled = 0
-                for line in group[: len(group) if turned else 1]:
-                    side, stride = array_at(line[_DENSE], panels), line[_ROW_BYTES]
-                    stride //= item_bytes(panels)
-                    for source in range(top, min(top + SLAB, line[_SOURCES])):
-                        at = source * stride + low
-                        _fetch(side, at + 48 * stride, lanes)
-                        if at + lanes <= (line[_SOURCES] - 1) * stride + m:
-                            row = load_lanes(side, at, lanes)
-                        else:
-                            for lane in range(min(lanes, m - low)):
-                                panels[filled + lane] = element(side, at + lane)
-                            row = load_lanes(panels, filled, lanes)
-                        if whole:
-                            row = arranged(row, quads)
-                        store(panels, filled, row)
-                        filled += lanes
+                side, sources = array_at(group[0, _DENSE], panel), group[0, _SOURCES]
+                stride = group[0, _ROW_BYTES] // item_bytes(panel)
+                for source in range(min(SLAB, sources - top)):
+                    at = (top + source) * stride + low
+                    _fetch(side, at + 48 * stride, lanes)
+                    if at + lanes <= (sources - 1) * stride + m:
+                        row = load_lanes(side, at, lanes)
+                    else:
+                        for lane in range(min(lanes, m - low)):
+                            panel[source * lanes + lane] = element(side, at + lane)
+                        row = load_lanes(panel, source * lanes, lanes)
+                    if whole:
+                        row = arranged(row, quads)
+                    store(panel, source * lanes, row)
 
-                for first in range(0, targets, together):
-                    above = 0
-                    for own, line in enumerate(group):
-                        panel = panels[above * lanes if turned else 0 :]
-                        offset, above = 0 if turned else above, above + line[_ROWS]
-                        count = targets if turned else line[_ROWS]
-                        bounds, own_kinds, own_units = all_bounds[own], kinds[own], units[own]
-                        for target in range(first, min(first + together, count)):
-                            at = (offset + target) * width + low
-                            coming = array_at(sums + (at + 4 * width) * sum_bytes, INT32)
-                            for lane in range(0, lanes * (1 + exact), LINE_BYTES // 4):
-                                prefetch(coming, lane)
-                            total, found = blank(floats, lanes), False
-                            if not whole and not turned:
-                                total = load_lanes(reals, at, lanes)
-                            for part in range(2 if whole and not exact else 1):
-                                entry = np.int64(element(bounds[part], target))
-                                stop = np.int64(element(bounds[part], target + 1))
-                                if entry == stop:
-                                    continue
-                                found, kind, unit = True, own_kinds[part], own_units[part] * lift
-                                if quads and kind == QUADS:
-                                    sum32 = blank(INT32, lanes)
-                                    while entry < stop:
-                                        half = 2 * entry
-                                        sum32 = add_quad(
+                at = low - width
+                for own, line in enumerate(group):
+                    bounds, own_kinds, own_units = all_bounds[own], kinds[own], units[own]
+                    for target in range(len(inverse) if turned else line[_ROWS]):
+                        at += width
+                        coming = array_at(sums + (at + 4 * width) * sum_bytes, INT32)
+                        for lane in range(0, lanes * (1 + exact), LINE_BYTES // 4):
+                            prefetch(coming, lane)
+                        total, found = blank(floats, lanes), False
+                        if not (apart or exact or turned):
+                            total = load_lanes(reals, at, lanes)
+                        for part in range(2 if apart else 1):
+                            entry = np.int64(element(bounds[part], target))
+                            stop = np.int64(element(bounds[part], target + 1))
+                            if entry == stop:
+                                continue
+                            found, kind, unit = True, own_kinds[part], own_units[part] * lift
+                            if rounded:
+                                unit = np.int32(element(bounds[1], target)).view(np.float32)
+                            if quads and kind == QUADS:
+                                sum32 = blank(INT32, lanes)
+                                while entry < stop:
+                                    half = 2 * entry
+                                    sum32 = add_quad(
+                                        sum32,
+                                        load_lanes(panel, element(halves, half) * pitch, lanes),
+                                        load_lanes(panel, element(halves, half + 2) * pitch, lanes),
+                                        load_lanes(panel, element(halves, half + 4) * pitch, lanes),
+                                        load_lanes(panel, element(halves, half + 6) * pitch, lanes),
+                                        load_lanes(entries, entry, 4),
+                                        element(_MASKS, min(stop - entry, 4)),
+                                    )
+                                    entry += 4
+                                total = multiply_add(
+                                    unit, converted(sum32, floats), blank(floats, lanes)
+                                )
+                            elif whole and (not apart or kind != CHAIN):
+                                while entry < stop:
+                                    last = min(
+                                        stop,
+                                        entry
+                                        + (SLAB if rounded or kind == QUADS else PAIR_ENTRIES),
+                                    )
+                                    sum32, weight = blank(INT32, lanes), 0
+                                    while entry < last:
+                                        half, both = 2 * entry, entry + 1 < last
+                                        sum32 = add_pair(
                                             sum32,
                                             load_lanes(panel, element(halves, half) * pitch, lanes),
                                             load_lanes(
                                                 panel, element(halves, half + 2) * pitch, lanes
                                             ),
-                                            load_lanes(
-                                                panel, element(halves, half + 4) * pitch, lanes
-                                            ),
-                                            load_lanes(
-                                                panel, element(halves, half + 6) * pitch, lanes
-                                            ),
-                                            load_lanes(entries, entry, 4),
-                                            element(_MASKS, min(stop - entry, 4)),
+                                            load_lanes(entries, entry, 2),
+                                            element(_MASKS, 2 + 2 * both),
+                                            quads,
                                         )
-                                        entry += 4
-                                    total = multiply_add(
-                                        unit, converted(sum32, floats), blank(floats, lanes)
-                                    )
-                                elif whole and (exact or kind != CHAIN):
-                                    while entry < stop:
-                                        last = min(
-                                            stop, entry + (SLAB if kind == QUADS else PAIR_ENTRIES)
-                                        )
-                                        sum32, weight = blank(INT32, lanes), 0
-                                        while entry < last:
-                                            half, both = 2 * entry, entry + 1 < last
-                                            sum32 = add_pair(
-                                                sum32,
-                                                load_lanes(
-                                                    panel, element(halves, half) * pitch, lanes
-                                                ),
-                                                load_lanes(
-                                                    panel, element(halves, half + 2) * pitch, lanes
-                                                ),
-                                                load_lanes(entries, entry, 2),
-                                                element(_MASKS, 2 + 2 * both),
-                                                quads,
-                                            )
-                                            weight += element(entries, entry) >> 16
-                                            weight += (element(entries, entry + 1) >> 16) * both
-                                            entry += 2
-                                        sum32 = pair_sums(sum32, weight, quads)
-                                        if exact:
-                                            more = converted(sum32, fixed)
-                                            store(
-                                                integers, at, load_lanes(integers, at, lanes) + more
-                                            )
-                                        else:
-                                            total = multiply_add(
-                                                unit, converted(sum32, floats), total
-                                            )
-                                else:
-                                    while entry < stop:
-                                        row = load_lanes(
-                                            panel, element(entries, entry) * pitch, lanes
-                                        )
-                                        factor = array_at(entries.ctypes.data + 4 * entry, floats)[
-                                            1
-                                        ]
-                                        if whole:
-                                            total = multiply_add(
-                                                factor, converted(lifted(row, quads), floats), total
-                                            )
-                                        else:
-                                            total = multiply_add(
-                                                factor, converted(row, floats), total
-                                            )
-                                        entry += item_bytes(floats) // 2
-                            if exact or not found:
-                                continue
-                            total = total * (element(inverse, offset + target) * (1 / lift))
-                            if turned:
-                                more = converted(total, fixed)
-                                store(integers, at, load_lanes(integers, at, lanes) + more)
-                            elif whole:
-                                store(reals, at, load_lanes(reals, at, lanes) + total)
+                                        weight += element(entries, entry) >> 16
+                                        weight += (element(entries, entry + 1) >> 16) * both
+                                        entry += 2
+                                    sum32 = pair_sums(sum32, weight, quads)
+                                    if exact:
+                                        more = converted(sum32, fixed)
+                                        store(integers, at, load_lanes(integers, at, lanes) + more)
+                                    else:
+                                        total = multiply_add(unit, converted(sum32, floats), total)
                             else:
-                                store(reals, at, total)
+                                while entry < stop:
+                                    row = load_lanes(panel, element(entries, entry) * pitch, lanes)
+                                    factor = array_at(entries.ctypes.data + 4 * entry, floats)[1]
+                                    if whole:
+                                        total = multiply_add(
+                                            factor, converted(lifted(row, quads), floats), total
+                                        )
+                                    else:
+                                        total = multiply_add(factor, converted(row, floats), total)
+                                    entry += item_bytes(floats) // 2
+                        if exact or not found:
+                            continue
+                        if apart or turned:
+                            total = total * (element(inverse, target) * (1 / lift))
+                        if turned:
+                            more = converted(total, fixed)
+                            store(integers, at, load_lanes(integers, at, lanes) + more)
+                        elif apart:
+                            store(reals, at, load_lanes(reals, at, lanes) + total)
+                        else:
+                            store(reals, at, total)
 
     return run

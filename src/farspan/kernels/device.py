@@ -10,6 +10,7 @@ from farspan.kernels.jit import Array
 from farspan.kernels.narrow import Narrow, fixed_type
 from farspan.kernels.records import in_place
 from farspan.kernels.runs import Crowded
+from farspan.kernels.summing import Summing
 from farspan.kernels.thin import Thin
 
 Shard = Thin | Crowded
@@ -30,12 +31,12 @@ class Device:
         self.trouble = trouble  # why this is the CPU, though a GPU was asked for
 
     def add_scores(
-        self, shards: Sequence[tuple[Shard, Array]], first: int, w: Narrow, in_order: bool
+        self, shards: Sequence[tuple[Shard, Array]], first: int, w: Narrow, summing: Summing
     ) -> None:
         """z += X[:, first : first + len(w)] @ w for each (X, z). Each sum goes on from z's."""
         w = in_place(w)
         if crowds := [(x, z) for x, z in shards if isinstance(x, Crowded)]:
-            self._add_crowded_scores(crowds, first, w, in_order)
+            self._add_crowded_scores(crowds, first, w, summing)
         for x, z in shards:
             if isinstance(x, Thin):
                 thin.add_scores(x, first, w, z)
@@ -61,9 +62,9 @@ class Device:
         return of_strip
 
     def _add_crowded_scores(
-        self, shards: Sequence[tuple[Crowded, Array]], first: int, w: Narrow, in_order: bool
+        self, shards: Sequence[tuple[Crowded, Array]], first: int, w: Narrow, summing: Summing
     ) -> None:
-        crowded.add_scores(shards, first, w, in_order)
+        crowded.add_scores(shards, first, w, summing)
 
     def _crowded_loadings(self, shards: Sequence[tuple[Crowded, Narrow]], exact: bool) -> Terms:
         return crowded.Loadings(shards, exact)

@@ -18,6 +18,7 @@ from farspan.kernels.gpu_operands import PIECE_BYTES, Copies, Dense, Runs, bytes
 from farspan.kernels.jit import Array
 from farspan.kernels.narrow import SLAB, Narrow, fixed_type
 from farspan.kernels.runs import Crowded, part_of, slabs_of
+from farspan.kernels.summing import Summing
 
 _SPARE_SHARE = 0.25  # of the card's memory, for dense sides, sums and streamed parts
 _BATCH_BYTES, _BATCH_SHARDS = 1 << 27, 1 << 12  # that one call has on the card for one launch
@@ -40,10 +41,10 @@ class Gpu(Device):
         self._directions = Copies[Dense]()
 
     def _add_crowded_scores(
-        self, shards: Sequence[tuple[Crowded, Array]], first: int, w: Narrow, in_order: bool
+        self, shards: Sequence[tuple[Crowded, Array]], first: int, w: Narrow, summing: Summing
     ) -> None:
         if self.trouble:
-            return super()._add_crowded_scores(shards, first, w, in_order)
+            return super()._add_crowded_scores(shards, first, w, summing)
 
         def on_card(shard: Crowded, z: Array) -> tuple[tuple[Runs, int, Array], int]:
             if kept := self._kept(shard, turned=False):
@@ -54,11 +55,11 @@ class Gpu(Device):
         with self._watched():
             dense = self._directions.get(w, lambda: Dense(self._card, w))
             for batch in _batches((on_card(shard, z) for shard, z in shards), _BATCH_BYTES):
-                self._add_scores(batch, dense, in_order)
+                self._add_scores(batch, dense, summing)
         return None
 
     def _add_scores(
-        self, batch: list[tuple[Runs, int, Array]], dense: Dense, in_order: bool
+        self, batch: list[tuple[Runs, int, Array]], dense: Dense, summing: Summing
     ) -> None:
         """A row's slabs are added in their order, so their launches follow one another."""
         card, zs = self._card, [z for _, _, z in batch]
@@ -74,9 +75,7 @@ class Gpu(Device):
         ]
         table, slabs = card.copy_of(np.array(lines, np.int64)), slabs_of(dense.sources)
         step = max(1, _CACHED_BYTES // (SLAB * dense.row_bytes))
-        name = (
-            "scores_apart" if dense.dtype == np.int8 and not in_order else f"scores_{dense.dtype}"
-        )
+        name = f"scores_{dense.dtype}_{summing.name.lower()}"
         for low in range(0, slabs, step):
             words = table.ptr, low, min(low + step, slabs), sums.ptr
             self._launch(name, dense, most, len(lines), *words)

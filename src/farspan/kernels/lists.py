@@ -10,26 +10,41 @@ An entry starts with a 32-bit word, whose low half is its source times `SOURCE_S
 
 import numpy as np
 
-from farspan.kernels.bits import ones_in, word_at
+from farspan.kernels.bits import lowest_one, ones_in, word_at
 from farspan.kernels.jit import Array, element, inlined
-from farspan.kernels.narrow import SLAB, unit_of
+from farspan.kernels.lanes import LANES, absolute, bits_of, lane_max, maximum, repeated
+from farspan.kernels.narrow import LEAST_SCALE, SLAB, unit_of
 from farspan.kernels.runs import (
     ENTRIES,
     OTHERS,
     OVERRUN,
     VALUE_BYTES,
     code_at,
-    read_codes,
+    flags_from,
     read_places,
     sections,
     take_others,
 )
 from farspan.kernels.values import HEAVIEST, USUAL, multiple_at, whole_weight
-from farspan.kernels.vectors import UINT8, UINT16, array_at, blank, item_bytes, store
+from farspan.kernels.vectors import (
+    UINT8,
+    UINT16,
+    array_at,
+    blank,
+    converted,
+    item_bytes,
+    load_first_lanes,
+    load_lanes,
+    store,
+)
 
 CHAIN, PAIRS, QUADS = range(3)  # for weights that are floats, int16 and unsigned bytes
 SOURCE_STEP = 16  # so that an address needs no shift
+PAIR_ENTRIES = 512  # whose sum fits int32, with any int16 weights
 BOUNDS = SLAB + 16  # for each list; a target's run lies between its bound and the next
+
+Lists = tuple[Array, Array, Array, Array, Array]
+"""All lists' words, the same as floats, and the bounds, kinds and units of one tile's two lists."""
 
 
 def weight_limit(table: Array) -> int:
@@ -128,6 +143,12 @@ def _value_at(values: int, size: int, table: Array, other: int) -> float:
 
 
 @inlined
+def _put_link(lists: Array, floats: Array, to: int, source: int, weight: float) -> None:
+    lists[np.uint64(to)] = source * SOURCE_STEP
+    array_at(lists.ctypes.data + 4 * to, floats)[1] = weight
+
+
+@inlined
 def _list_chain(
     places: Array,
     bits: int,
@@ -145,8 +166,7 @@ def _list_chain(
     for at, place in enumerate(places):
         source, to = claim(place, bits, turned, end + at * step, step, bounds)
         factor = _value_at(values, size, table, at) * element(scale, source)
-        lists[np.uint64(to)] = source * SOURCE_STEP
-        array_at(lists.ctypes.data + 4 * to, floats)[1] = factor
+        _put_link(lists, floats, to, source, factor)
 
 
 @inlined
@@ -161,13 +181,13 @@ def list_apart(
     weighed: tuple[float, float, bool],
     words: Array,
     places: Array,
-    out: tuple[Array, Array, Array, Array, Array],
+    out: Lists,
     end: int,
 ) -> int:
     """List a tile from `end` on, and return the new end.
 
     `shape` is its rows, its targets and the bits of its width, and `weighed` and `words` are from
-    `weigh`. `out` is the lists, the same memory as floats, and each list's bounds, kind and unit.
+    `weigh`.
     """
     (rows, targets, bits), (unit, largest, in_bytes) = shape, weighed
     lists, floats, all_bounds, kinds, units = out
@@ -211,6 +231,46 @@ def list_apart(
 
 
 @inlined
+def _read_weights(
+    tile: Array,
+    data: int,
+    rows: int,
+    shift: int,
+    table: Array,
+    scale: Array,
+    places: Array,
+    like: Array,
+) -> tuple[Array, Array]:
+    """All entries' places, and their weights as floats. A source starts at that bit of a place."""
+    (values, _, lows, flags, highs), count = sections(tile, data, rows), tile[ENTRIES]
+    read_places(lows, highs, count, places)
+    weights = array_at(places[count + LANES & -LANES :].ctypes.data, like)
+    if tile[OTHERS] < count:
+        usual, value = array_at(weights.ctypes.data + count * item_bytes(like), like), table[USUAL]
+        for source in range(len(scale)):
+            usual[source] = value * scale[source]
+        for at in range(count):
+            weights[at] = usual[places[at] >> shift & SLAB - 1]
+    size, other = tile[VALUE_BYTES], 0
+    for first in range(0, count if tile[OTHERS] else 0, 64):
+        word = flags_from(tile, flags, first)
+        while word:
+            entry = np.uint64(first + lowest_one(word))
+            own_scale = scale[places[entry] >> shift & SLAB - 1]
+            weights[entry] = _value_at(values, size, table, other) * own_scale
+            word, other = word & word - 1, other + 1
+    return places[:count], weights
+
+
+@inlined
+def _bound_whole_rows(tile: Array, data: int, rows: int, bounds: Array) -> None:
+    lengths, count = array_at(sections(tile, data, rows)[1], UINT16), 0
+    for row in range(rows):
+        bounds[row], count = count, count + lengths[row]
+    bounds[rows] = count
+
+
+@inlined
 def list_in_order(
     tile: Array,
     data: int,
@@ -219,26 +279,58 @@ def list_in_order(
     table: Array,
     scale: Array,
     places: Array,
-    out: tuple[Array, Array, Array, Array, Array],
+    out: Lists,
     end: int,
 ) -> int:
     """Like `list_apart`. All entries go in the first list, as a chain."""
     (rows, targets, bits), (lists, floats, all_bounds, _, _) = shape, out
-    bounds, own, size = all_bounds[0][: targets + 1], places[: tile[ENTRIES]], tile[VALUE_BYTES]
-    values, lengths, lows, flags, highs = sections(tile, data, rows)
-    bounds[0] = 0
-    for row in range(0 if turned else rows):
-        bounds[row + 1] = bounds[row] + array_at(lengths, UINT16)[row]
-    read_places(lows, highs, len(own), places)
-    place_runs(own, bits, turned, bounds, end, item_bytes(floats) // 2)
-    to_list = table, scale, bounds, lists, floats, end
-    if size > 2:
-        _list_chain(own, bits, turned, size, values, *to_list)
-    else:
-        codes = np.int64(places[len(own) :].ctypes.data)
-        read_codes(tile, values, flags, places[len(own) :].view(np.uint16))
-        _list_chain(own, bits, turned, 2, codes, *to_list)
-    return end + len(own) * int(item_bytes(floats)) // 2
+    own, weights = _read_weights(tile, data, rows, bits * turned, table, scale, places, floats)
+    bounds, step = all_bounds[0][: targets + 1], int(item_bytes(floats)) // 2
+    if not turned:
+        _bound_whole_rows(tile, data, rows, bounds)
+    place_runs(own, bits, turned, bounds, end, step)
+    for at, place in enumerate(own):
+        source, to = claim(place, bits, turned, end + at * step, step, bounds)
+        _put_link(lists, floats, to, source, element(weights, at))
+    return end + len(own) * step
+
+
+@inlined
+def list_rounded(
+    tile: Array,
+    data: int,
+    rows: int,
+    table: Array,
+    scale: Array,
+    places: Array,
+    out: Lists,
+    end: int,
+) -> int:
+    """Like `list_apart`, by row. There is one list, and the other's bounds hold its runs' units."""
+    lists, floats, bounds, _, _ = out
+    own, weights = _read_weights(tile, data, rows, 0, table, scale, places, floats)
+    _bound_whole_rows(tile, data, rows, bounds[0])
+    units = array_at(bounds[1].ctypes.data, floats)
+    for row in range(rows):
+        stop, most = bounds[0, row + 1], repeated(0)
+        for at in range(bounds[0, row], stop, 4 * LANES):
+            for low in range(at, at + 4 * LANES, LANES):
+                some = load_first_lanes(weights, low, LANES, stop - low)
+                most = maximum(most, bits_of(absolute(some)))
+        bounds[1, row] = lane_max(most)
+    for row in range(rows):
+        start, stop, largest = bounds[0, row], bounds[0, row + 1], units[row]
+        heaviest = np.float32(HEAVIEST)
+        if stop - start > PAIR_ENTRIES:
+            heaviest = np.float32(HEAVIEST * PAIR_ENTRIES // (stop - start))
+        inverse = heaviest / largest if largest >= LEAST_SCALE else np.float32(0)
+        units[row] = largest / heaviest
+        for at in range(start, stop, OVERRUN):
+            whole = converted(load_lanes(weights, at, OVERRUN) * inverse, lists)
+            sources = load_lanes(own, at, OVERRUN) & SLAB - 1
+            store(lists, end + at, whole << 16 | sources * SOURCE_STEP)
+    place_runs(own, 0, False, bounds[0][: rows + 1], end, 1)
+    return end + len(own)
 
 
 @inlined
@@ -250,7 +342,7 @@ def list_exact(
     scale: Array,
     inverse: Array,
     places: Array,
-    out: tuple[Array, Array, Array, Array, Array],
+    out: Lists,
     end: int,
 ) -> int:
     """Like `list_apart`, turned. All entries go in the first list, with their `whole_weight`."""

@@ -21,7 +21,7 @@ from farspan.kernels.vectors import converted, load_first_lanes, load_lanes, sto
 
 SLAB = 4096  # rows whose scales share a unit
 _SCALE_BITS = 3  # so that the scales of like rows are small multiples of it
-_LEAST_SCALE, _INFINITY = 2.0**-100, 0x7F800000
+LEAST_SCALE, _INFINITY = 2.0**-100, 0x7F800000
 
 
 class Narrow(NamedTuple):
@@ -90,7 +90,7 @@ def unit_of(numbers: Array, count: int) -> tuple[float, float]:
         least, most = minimum(least, where(own > 0, lowest_bit, least)), maximum(most, own)
     unit = np.float64(np.int32(-lane_max(0 - least)).view(np.float32))
     top = np.int32(lane_max(most)).view(np.float32)
-    if not (unit >= _LEAST_SCALE and top < np.inf):
+    if not (unit >= LEAST_SCALE and top < np.inf):
         return 1.0, np.inf
     return (unit, top / unit) if top else (1.0, 0.0)
 
@@ -114,14 +114,14 @@ def _choose_scales(a: Array, largest: np.float32, scale: Array) -> None:
 
     A row that would lose over a bit by that gets a smaller power of two.
     """
-    m, top = a.shape[1], np.float32(_LEAST_SCALE)
+    m, top = a.shape[1], np.float32(LEAST_SCALE)
     whole = m & -LANES
     for row in range(len(a)):
         most = bits_of(absolute(load_first_lanes(a, row * m + whole, LANES, m - whole)))
         for at in range(row * m, row * m + whole, LANES):
             most = maximum(most, bits_of(absolute(load_lanes(a, at, LANES))))
         step = np.int32(lane_max(most)).view(np.float32) / largest
-        if _LEAST_SCALE <= step < np.inf:
+        if LEAST_SCALE <= step < np.inf:
             scale[row] = _rounded_up(step, _SCALE_BITS)
             top = max(top, scale[row])
         else:

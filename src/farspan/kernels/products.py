@@ -18,11 +18,13 @@ from farspan.kernels.dense import reciprocals
 from farspan.kernels.device import CPU, Device, OfStrip, Shard
 from farspan.kernels.jit import Array, check_output, frozen
 from farspan.kernels.narrow import SLAB, Narrow, check, narrow, real_type, widen
+from farspan.kernels.summing import Summing
 from farspan.kernels.values import USUAL, Coded, as_floats, coded, shrink
 
 __all__ = [
     "Narrow",
     "Piece",
+    "Summing",
     "Tiles",
     "add_loadings",
     "add_scores",
@@ -261,15 +263,12 @@ def add_scores(
     first: int,
     w: Narrow,
     device: Device = CPU,
-    in_order: bool = False,
+    summing: Summing = Summing.FASTEST,
 ) -> None:
     """z += X[:, first : first + len(w)] @ w for each pair (X, z).
 
     Ranges in their order give the bits of `scores`. A range has whole slabs, or ends with the
     columns. Short crowded shards are faster together, up to `crowded.SHARING_ROWS`.
-
-    `in_order` makes each score one chain of fused multiply-adds over its row's entries. Its bits
-    then depend on no other row, whatever form the shard has. Only int8 is ever summed otherwise.
     """
     stop, real = first + len(w.values), np.dtype(real_type(w.values))
     check(w, len(w.values))
@@ -278,7 +277,15 @@ def add_scores(
         check_output("z", z, (rows_of(tiles), w.values.shape[1]), real)
         if not 0 <= first < stop <= columns or first % SLAB or (stop % SLAB and stop < columns):
             raise ValueError(f"columns {first} to {stop} are not whole slabs of the {columns}")
-    device.add_scores([(_shard(tiles), z) for tiles, z in shards if z.size], first, w, in_order)
+    assert summing is not Summing.EXACT
+    summing, pairs = summing.of(w.values), [(_shard(tiles), z) for tiles, z in shards if z.size]
+    if summing is Summing.ROUNDED:
+        pairs = [(_as_crowded(shard), z) for shard, z in pairs]
+    device.add_scores(pairs, first, w, summing)
+
+
+def _as_crowded(shard: Shard) -> Shard:
+    return shard if is_crowded(shard) else _shard(lay_out_piece(*entries(shard), columns_of(shard)))
 
 
 def rows_of(tiles: Tiles) -> int:

@@ -271,13 +271,20 @@ def _encode(
 
 
 @inlined
-def read_codes(tile: Array, values: int, flags: int, codes: Array) -> None:
+def flags_from(tile: Array, flags: int, first: int) -> int:
+    """Those of 64 entries, in a tile that has others."""
+    word = word_at(array_at(flags, UINT8), first >> 3) if tile[OTHERS] < tile[ENTRIES] else -1
+    left = tile[ENTRIES] - first
+    return int(word & (1 << left) - 1 if left < 64 else word)
+
+
+@inlined
+def _read_codes(tile: Array, values: int, flags: int, codes: Array) -> None:
     """Those of all entries."""
-    count, mixed, wide, taken = tile[ENTRIES], tile[OTHERS] < tile[ENTRIES], tile[VALUE_BYTES], 0
+    count, wide, taken = tile[ENTRIES], tile[VALUE_BYTES], 0
     _fill(codes, count, USUAL)
     for at in range(0, count if tile[OTHERS] else 0, 64):
-        word = word_at(array_at(flags, UINT8), at >> 3) if mixed else -1
-        word &= (1 << count - at) - 1 if count - at < 64 else -1
+        word = flags_from(tile, flags, at)
         while word:
             codes[np.uint64(at + lowest_one(word))] = code_at(values, wide, taken)
             word, taken = word & word - 1, taken + 1
@@ -313,7 +320,7 @@ def _decode(
             stored, lengths, lows, flags, highs = sections(tile, data, rows)
             read_places(lows, highs, tile[ENTRIES], places[count:])
             if size == 1:
-                read_codes(tile, stored, flags, own_values[count:])
+                _read_codes(tile, stored, flags, own_values[count:])
             else:
                 _copy(array_at(stored, UINT16), 0, own_values, count * size, tile[ENTRIES] * size)
             cursors[across, 0], cursors[across, 1] = count, lengths

@@ -36,7 +36,7 @@ def all_tasks() -> list[Task]:
         *_DENSE,
         *_PASSES,
         *layouts,
-        *(partial(_scores_in_order, True, m) for m in _WIDTHS),
+        *(partial(_private_scores, True, m) for m in _WIDTHS),
         *(partial(each, *kind) for kind in kinds for each in _PRODUCTS),
         *(
             partial(_loadings, crowded, "int8", m, True)
@@ -57,7 +57,7 @@ def tasks_of_job(width: int, crowded: bool) -> tuple[list[Task], list[Task]]:
     count = len(_PRODUCTS) * len(likely)
     private = [partial(_loadings, crowded, "float64", m) for m in (width, _WIDTHS[0])]
     private += [partial(_loadings, crowded, "int8", m, True) for m in (width, _WIDTHS[0])]
-    private += [partial(_scores_in_order, crowded, m) for m in (width, _WIDTHS[0])]
+    private += [partial(_private_scores, crowded, m) for m in (width, _WIDTHS[0])]
     return [*_DENSE, *tasks[:count], *_PASSES], [*private, *tasks[count:]]
 
 
@@ -102,9 +102,10 @@ def _scores(crowded: bool, dtype: str, m: int) -> None:
     products.scores(_tiles(crowded, 1), _ones(dtype, m))
 
 
-def _scores_in_order(crowded: bool, m: int) -> None:
+def _private_scores(crowded: bool, m: int) -> None:
+    summing = products.Summing.ROUNDED if crowded else products.Summing.IN_ORDER
     pair = _tiles(crowded, 1), np.zeros((_SIDE, m), np.float32)
-    products.add_scores([pair], 0, _ones("int8", m), in_order=True)
+    products.add_scores([pair], 0, _ones("int8", m), summing=summing)
 
 
 def _loadings(crowded: bool, dtype: str, m: int, exact: bool = False) -> None:
