@@ -10,6 +10,7 @@ from farspan.kernels import (
     compact,
     dense,
     gaussian,
+    integers,
     lengths,
     matmul,
     patch,
@@ -149,4 +150,11 @@ def _pass_over_matrices() -> None:
     dense.rescale(row[:, None], (ones, ones[:1]), (ones, ones[:1]), np.float32)
 
 
-_PASSES = _pass_over_entries, _pass_over_matrices, _round
+def _bound_rows() -> None:
+    for real, whole in itertools.product(("float32", "float64"), ("int32", "int16")):
+        integers.squared_rows(ones := np.ones((1, 1), real))
+        rounded, _ = integers.integers(ones, 1, 1, whole)
+    integers.outer_sum(rounded, rounded)
+
+
+_PASSES = _bound_rows, _pass_over_entries, _pass_over_matrices, _round

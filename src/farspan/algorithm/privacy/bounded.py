@@ -16,10 +16,11 @@ from farspan.algorithm import moments
 from farspan.algorithm.layout import Layout
 from farspan.algorithm.rows import Rows
 from farspan.arrays import Array, reciprocal, row_of_each_entry
-from farspan.dataflow.blocks import Block, Deferred, cached, inner, mapped
+from farspan.dataflow.blocks import Block, Deferred, cached, mapped
 from farspan.dataflow.parts import Parts, on_every_node, total
 from farspan.dataflow.site import Arrays, Site
 from farspan.kernels import compact, products
+from farspan.kernels.integers import integers, outer_sum, squared_rows
 from farspan.kernels.lengths import peaks, squared_lengths
 
 # An entry has up to 23 bits once it is centred, a score 14, and a shard 2 ** 16 rows. So float64
@@ -78,14 +79,19 @@ def on_grid(values: Array, step: float) -> Array:
 
 def row_lengths(a: Array) -> Array:
     """In float64."""
-    return np.asarray(np.sqrt(np.einsum("ij,ij->i", a, a, dtype=np.float64)))
+    return np.asarray(np.sqrt(squared_rows(a)))
+
+
+def times(a: Array, factors: Array) -> Array:
+    """Each row times its factor of 0 or more, in the rows' own type."""
+    return np.asarray(a * factors.clip(0, np.finfo(a.dtype).max).astype(a.dtype)[:, None])
 
 
 def counts(site: Site, name: str, shards: list[int], bins: Block, count: int) -> Sum:
     """A histogram of each column of `bins`. A row adds 1 to each, so `sqrt(columns)` in length."""
 
-    def of_shard(make: Deferred) -> Array:
-        own = make().astype(np.intp).clip(0, count - 1)
+    def of_shard(own: Array) -> Array:
+        own = own.astype(np.intp).clip(0, count - 1)
         return np.array([np.bincount(column, minlength=count) for column in own.T])
 
     return _small(site, name, shards, [bins], of_shard, (bins.width, count), 1, bins.width**0.5)
@@ -96,12 +102,12 @@ def vectors(site: Site, name: str, shards: list[int], parts: Block) -> Sum:
 
     They are rounded far more finely than in `outer`, since most may be minute beside the bound.
     """
-    step = math.ldexp(1.0, -_ENTRY_BITS)
+    most = math.ldexp(1.0, _ENTRY_BITS)
 
-    def of_chunk(a: Array) -> Array:
-        return np.asarray(_integers(a, step, np.full(len(a), 1 / step)).sum(axis=0, keepdims=True))
+    def of_shard(a: Array) -> Array:
+        return np.asarray(integers(a, most, most, np.int32)[0].sum(axis=0, keepdims=True))
 
-    return _small(site, name, shards, [parts], _by_chunks(of_chunk), (1, parts.width), step, 1)
+    return _small(site, name, shards, [parts], of_shard, (1, parts.width), 1 / most, 1)
 
 
 def outer(
@@ -114,13 +120,13 @@ def outer(
     steps = [math.ldexp(bound, 2 - _SCORE_BITS) for bound in bounds]
     most = math.ldexp(1.0, _SCORE_BITS - 2)
 
-    def of_chunk(a: Array, b: Array) -> Array:
-        a = _integers(a, steps[0], np.full(len(a), 4 * most))
-        b = _integers(b, steps[1], most * most / row_lengths(a).clip(most / 4))
-        return inner(a, b)
+    def of_shard(a: Array, b: Array) -> Array:
+        a, lengths = integers(a, 1 / steps[0], 4 * most, np.int16)
+        b, _ = integers(b, 1 / steps[1], most * most / lengths.clip(most / 4), np.int16)
+        return outer_sum(a, b)
 
     unit, bound, shape = steps[0] * steps[1], bounds[0] * bounds[1], (left.width, right.width)
-    return _small(site, name, shards, [left, right], _by_chunks(of_chunk), shape, unit, bound)
+    return _small(site, name, shards, [left, right], of_shard, shape, unit, bound)
 
 
 def squares(site: Site, name: str, shards: list[int], vectors: Block, bound: float) -> Sum:
@@ -132,12 +138,12 @@ def squares(site: Site, name: str, shards: list[int], vectors: Block, bound: flo
     places = np.tril_indices(vectors.width)
     scales = np.where(places[0] == places[1], math.sqrt(2), 1.0)[:, None]
 
-    def of_chunk(a: Array) -> Array:
-        a = _integers(a, step, np.full(len(a), most))
-        return np.asarray(inner(a, a)[places][:, None])
+    def of_shard(a: Array) -> Array:
+        a, _ = integers(a, 1 / step, most, np.int16)
+        return np.asarray(outer_sum(a, a)[places][:, None])
 
-    work, shape = _by_chunks(of_chunk), scales.shape
-    own = _small(site, name, shards, [vectors], work, shape, step * step, bound * bound / 2**0.5)
+    longest = bound * bound / 2**0.5
+    own = _small(site, name, shards, [vectors], of_shard, scales.shape, step * step, longest)
     return own._replace(scales=lambda _: scales)
 
 
@@ -273,7 +279,7 @@ class Lines:
         """
 
         def scaled(_: int, z: Array, sizes: Array) -> Array:
-            return np.asarray(z * _factors(sizes[:, _UNSHOWN], most)[:, None], z.dtype)
+            return times(z, _factors(sizes[:, _UNSHOWN], most))
 
         return mapped(scores.width, scaled, scores, self.sizes)
 
@@ -291,17 +297,15 @@ class Lines:
         def rounded(make: Deferred, sizes: Deferred) -> Array:
             z, own = make(), sizes()
             most = cap / (self.reach(own, breadth, least, LOWEST) * step)
-            spans = (slice(first, first + _CHUNK_ROWS) for first in range(0, len(z), _CHUNK_ROWS))
-            chunks = [_integers(z[span], step, most[span]).astype(np.int16) for span in spans]
-            return np.concatenate([np.zeros((0, scores.width), np.int16), *chunks])
+            return integers(z, 1 / step, most, np.int16)[0]
 
         async def of_shard(shard: int) -> Deferred:
             return partial(rounded, await scores.part(shard), await self.sizes.part(shard))
 
-        def effective(_: int, integers: Array, sizes: Array) -> Array:
-            parts = row_lengths(integers) * step * sizes[:, _USUAL]
+        def effective(_: int, whole: Array, sizes: Array) -> Array:
+            parts = row_lengths(whole) * step * sizes[:, _USUAL]
             factors = step * _factors(parts, cap)
-            return np.asarray(integers * factors.astype(np.float32)[:, None])
+            return np.asarray(whole * factors.astype(np.float32)[:, None])
 
         async def part(strip: int) -> Deferred:
             make, cut = await product.strips.part(strip), await excess.part(strip)
@@ -312,17 +316,17 @@ class Lines:
             return np.asarray(self._scales[rows.layout.span(strip)][self._places(strip), None])
 
         def drop() -> None:
-            integers.drop()
+            whole.drop()
             excess.drop()
             product.scores.drop()
 
-        integers = cached(
+        whole = cached(
             rows.site, f"capped {name}", rows.shard_holders, Block(scores.width, of_shard)
         )
-        product = rows.exact_loadings(name, integers, self._step)
-        excess = self._excess(name, integers, cap / step)
+        product = rows.exact_loadings(name, whole, self._step)
+        excess = self._excess(name, whole, cap / step)
         sums = Sum(part, scores.width, scales, self._step * step, cap * math.sqrt(breadth), cap)
-        return sums, mapped(scores.width, effective, integers, self.sizes)._replace(drop=drop)
+        return sums, mapped(scores.width, effective, whole, self.sizes)._replace(drop=drop)
 
     def _excess(self, name: str, scores: Block, cap: float) -> Block:
         """By strip: the part of the exact product that comes from values beyond the cap."""
@@ -377,24 +381,6 @@ def _factors(sizes: Array, most: Array | float) -> Array:
     return np.asarray(np.divide(most, sizes, out=np.ones_like(sizes), where=sizes > most))
 
 
-def _integers(a: Array, step: float, most: Array) -> Array:
-    """Each line in steps, as the nearest integers or, if those are too long, as shorter ones."""
-    own = np.rint(np.nan_to_num(a, posinf=0, neginf=0) / np.float64(step))
-    lengths = row_lengths(own)
-    over = np.flatnonzero(lengths > most)
-    own[over] = np.trunc(own[over] * (most[over] / lengths[over])[:, None])
-    return np.asarray(own)
-
-
-def _by_chunks(work: Callable[..., Array]) -> Callable[..., Array]:
-    def of_shard(*parts: Deferred) -> Array:
-        arrays = [part() for part in parts]
-        firsts = range(0, max(len(arrays[0]), 1), _CHUNK_ROWS)
-        return np.asarray(sum(work(*(a[first:][:_CHUNK_ROWS] for a in arrays)) for first in firsts))
-
-    return of_shard
-
-
 def _small(
     site: Site,
     name: str,
@@ -405,11 +391,9 @@ def _small(
     unit: float,
     bound: float,
 ) -> Sum:
-    async def term(shard: int) -> Deferred:
-        return partial(work, *[await block.part(shard) for block in blocks])
-
     async def part(_: int) -> Deferred:
         return partial(np.asarray, await summed())
 
-    summed = total(site, name, shards, term, limbs=1)
+    terms = mapped(0, lambda _, *parts: work(*parts).astype(np.float64), *blocks)
+    summed = total(site, name, shards, terms.part, limbs=1)
     return Sum(part, shape[1], lambda _: np.ones((shape[0], 1)), unit, bound)

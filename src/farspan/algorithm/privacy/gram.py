@@ -40,7 +40,7 @@ async def ritz(
 ) -> Ritz:
     """Only what stands out of the noise moves the first `known` directions and their values."""
     outlet, n, k, width = strips.outlet, strips.n, strips.k, len(frame.values)
-    name, white = strips.name("ritz"), frame.white(strips.n)
+    name, white = strips.name("ritz"), strips.kept(frame.white(n), strips.rows.shard_holders)
     lengths = mapped(1, lambda _, z: bounded.row_lengths(z)[:, None], white)
     (parts,) = await histograms(outlet, name, strips.shards, lengths, _CAPS * exposure)
     exposure *= 1 - _CAPS
@@ -61,6 +61,7 @@ async def ritz(
     vectors, most = mapped(width + 1, anchored, white), cap * math.hypot(1, _ANCHOR)
     sums = bounded.squares(strips.site, f"gram of {name}", strips.shards, vectors, most)
     packed, deviation, _ = await outlet.small("gram", sums, exposure)
+    white.drop()
 
     def solve() -> Ritz:
         counted = n * kept * math.sqrt(kept)  # about, as a row over the cap loses with its square

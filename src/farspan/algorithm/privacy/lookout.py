@@ -205,13 +205,15 @@ async def look(
     def within(low: float, high: float, _: int, scores: Array) -> Array:
         squares = np.square(bounded.row_lengths(scores))
         own = (squares.clip(low, high) - low) * reciprocal(squares)
-        return np.asarray(scores * np.sqrt(own)[:, None])
+        return bounded.times(scores, np.sqrt(own))
 
     shares = _BAND_SHARES if old else _FIRST_SHARES
     outside, released = await probes.outside(frame), []
+    once = strips.kept(outside, strips.rows.shard_holders)
     for (low, high), share in zip(pairwise(edges), shares, strict=True):
-        scores = mapped(PROBES, partial(within, low, high), outside)
+        scores = mapped(PROBES, partial(within, low, high), once)
         released.append(await probes.gram(scores, math.sqrt(high - low), share * exposure))
+    once.drop()
     grams, noises = map(np.array, zip(*released, strict=True))
     unit, earlier = strips.n * strips.scale**2, np.zeros_like(grams)
     kept = (grams[:, *places] / (unit * bound * bound)).astype("<f4").tobytes()

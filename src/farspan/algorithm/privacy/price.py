@@ -101,16 +101,20 @@ async def _products(
     counting *= counting < exposure / 2
     units, mu_squared = np.sqrt(values / n), ((1 - _CAPS) * exposure - counting) * outlet.breadth
     root = math.sqrt(max(mu_squared / _VALUE_MU_SQUARED, 1))
-    scores = mapped(len(frame.values), lambda _, z: z - found.centre.astype(z.dtype), frame.z)
-    white = mapped(k, lambda _, z: z[:, :k] / units.astype(z.dtype), scores)
-    width = PROBES + scores.width - k
-    others = mapped(width, lambda _, a, z: np.hstack([a, z[:, k:]]), probed, scores)
+    width = PROBES + len(frame.values) - k
 
-    def size(_: int, z: Array, others: Array, sizes: Array) -> Array:
+    def side_by_side(_: int, z: Array, probed: Array) -> Array:
+        """The others, which are the probes and the spares, and then the white scores."""
+        z = z - found.centre.astype(z.dtype)
+        z[:, :k] /= units.astype(z.dtype)
+        return np.hstack([probed, z[:, k:], z[:, :k]])
+
+    def size(_: int, both: Array, sizes: Array) -> Array:
         """A row's largest value counts for more, since the probes are a digest of all lines."""
-        peak = np.minimum(sizes[:, 1], bounded.row_lengths(others[:, :PROBES]))
-        reach = np.maximum(bounded.row_lengths(others), root * peak)
-        return np.asarray(bounded.row_lengths(z)[:, None] * np.c_[reach, np.ones(len(z))])
+        peak = np.minimum(sizes[:, 1], bounded.row_lengths(both[:, :PROBES]))
+        reach = np.maximum(bounded.row_lengths(both[:, :width]), root * peak)
+        length = bounded.row_lengths(both[:, width:])
+        return np.column_stack([length * reach, length])
 
     def cost(caps: Array) -> Array:
         """About what the noise adds to the cost under each."""
@@ -118,7 +122,10 @@ async def _products(
         spread = math.sqrt(2 * PROBES) * _length(steepness) / (n * values.sum())
         return np.asarray(np.square(caps) * (_DOUBT * spread * outlet.crowding() / mu_squared))
 
-    sized = mapped(2, size, white, others, strips.lines.sizes)
+    both = strips.kept(mapped(width + k, side_by_side, frame.z, probed), strips.rows.shard_holders)
+    others = mapped(width, lambda _, own: own[:, :width], both)
+    white = mapped(k, lambda _, own: own[:, width:], both)
+    sized = mapped(2, size, both, strips.lines.sizes)
     parts, lengths = await histograms(outlet, name, strips.shards, sized, _CAPS * exposure)
     most = strips.shape.longest * strips.shape.longest / 2  # that a row adds to a residual
     largest = most / math.sqrt(values.mean() / n)
@@ -128,10 +135,10 @@ async def _products(
         cap, kept = passes.cheapest(tail, parts.power(lengths), cost, _BIAS)
 
     def unit(_: int, others: Array) -> Array:
-        return np.asarray(others * reciprocal(bounded.row_lengths(others))[:, None])
+        return bounded.times(others, reciprocal(bounded.row_lengths(others)))
 
     def weighted(_: int, z: Array, others: Array, size: Array) -> Array:
-        return np.asarray(z * (bounded.row_lengths(others)[:, None] * cap / size[:, :1].clip(cap)))
+        return bounded.times(z, bounded.row_lengths(others) * cap / size[:, 0].clip(cap))
 
     def cut(_: int, z: Array, others: Array, size: Array) -> Array:
         """The square of what the cap takes from a row, over the most that it may take."""
@@ -143,12 +150,13 @@ async def _products(
     products, deviation, _ = await outlet.small("variance", sums, mu_squared / outlet.breadth)
     on_probes, on_spares = np.split(products * (units / kept), [PROBES])
     seen = _Products(on_probes, on_spares, deviation * units / kept, kept, 0)
-    if not counting:
-        return seen
-    cuts = mapped(1, cut, white, others, sized)
-    sums = bounded.vectors(strips.site, f"tail of {name}", strips.shards, cuts)
-    ((rows,),), deviation, _ = await outlet.small("variance", sums, counting)
-    return seen._replace(beyond=float(rows * most * (rows > deviation)))
+    if counting:
+        cuts = mapped(1, cut, white, others, sized)
+        sums = bounded.vectors(strips.site, f"tail of {name}", strips.shards, cuts)
+        ((rows,),), deviation, _ = await outlet.small("variance", sums, counting)
+        seen = seen._replace(beyond=float(rows * most * (rows > deviation)))
+    both.drop()
+    return seen
 
 
 def _slopes(gaps: Array, squares: Array) -> Array:

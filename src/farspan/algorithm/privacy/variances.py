@@ -122,6 +122,7 @@ class _Tries:
         self._components = np.flatnonzero(frame.mix[:, : strips.k].any(axis=0))
         self._shift = np.zeros(len(centre))  # about the rows' mean scores
         self._made: list[_Try] = []
+        self._z = strips.kept(frame.z, strips.rows.shard_holders)
 
     async def run(self) -> _Try:
         """All that are needed and affordable. The first has cut no row."""
@@ -150,6 +151,7 @@ class _Tries:
             everywhere = np.ones_like(last.is_cut)
             self._made[1:] = [each._replace(is_cut=everywhere) for each in self._made[1:]]
             await self._raise_caps(last)
+        self._z.drop()
         return _stacked(self._made)
 
     async def _raise_caps(self, base: _Try) -> None:
@@ -202,17 +204,24 @@ class _Tries:
 
         def parts(_: int, z: Array, sizes: Array) -> Array:
             """Each of the four has a length of at most 1, before its weight."""
-            squares, lost = _levelled(np.square(z - shift) / caps[:-1])
-            scores = np.copysign(np.sqrt(squares / math.sqrt(width)), z - shift)
-            over = np.maximum(sizes[:, 1], caps[-1])
-            distance, lost = sizes[:, 1] / over, np.maximum(lost, 1 - caps[-1] / over)
-            return np.asarray(np.column_stack([squares, distance, scores, lost]) * weights)
+            whole = np.empty((len(z), len(weights)), z.dtype)
+            scores = z - shift.astype(z.dtype)
+            distances = self._distances(scores, sizes, shift)
+            scores *= (1 / np.sqrt(caps[:-1])).astype(z.dtype)
+            squares, lost = _levelled(np.square(scores))
+            cut, over = np.flatnonzero(lost), np.maximum(distances, caps[-1])
+            scores[cut] = np.copysign(np.sqrt(squares[cut]), scores[cut])
+            np.multiply(scores, 1 / math.sqrt(math.sqrt(width)), out=whole[:, width + 1 : -1])
+            whole[:, :width], whole[:, width] = squares, distances / over
+            whole[:, -1] = np.maximum(lost, 1 - caps[-1] / over)
+            whole *= weights.astype(z.dtype)
+            return whole
 
         needed = self._exposure_for(caps[:-1], _PRECISION * scales)[self._components]
         exposure = float(min(needed.max(initial=least), most, self._dearest))
         shares = [min(_TRACE, _MOST_FOR_TRACE / (exposure * outlet.breadth)), _SCORES, _CAPPED]
         weights = np.sqrt(np.repeat([1 - sum(shares), *shares], [width, 1, width, 1]))
-        block = mapped(len(weights), parts, self._frame.z, self._sizes(caps[:-1]))
+        block = mapped(len(weights), parts, self._z, strips.lines.sizes)
         sums = bounded.vectors(strips.site, strips.name("variances"), strips.shards, block)
         (total,), deviation, _ = await outlet.small("variance", sums, exposure)
 
@@ -232,19 +241,25 @@ class _Tries:
         return self._made[-1]
 
     def _sizes(self, units: Array) -> Block:
-        """The length of a row's squares in those `units`, and its squared distance from the mean.
+        """The length of a row's squares in those `units`, and its `_distances`."""
+        shift = self._shift
+
+        def sizes(_: int, z: Array, lengths: Array) -> Array:
+            z = z - shift.astype(z.dtype)
+            distances = self._distances(z, lengths, shift)
+            z *= (1 / np.sqrt(units)).astype(z.dtype)
+            return np.column_stack([bounded.row_lengths(np.square(z, out=z)), distances])
+
+        return mapped(2, sizes, self._z, self._strips.lines.sizes)
+
+    def _distances(self, shifted: Array, sizes: Array, shift: Array) -> Array:
+        """Each row's squared distance from the mean, given its scores less the `shift`.
 
         That is the mean's projection on the directions, whose error the scores can measure.
         """
-        shift, projection = self._shift, self._centre + self._shift
-
-        def sizes(_: int, z: Array, lengths: Array) -> Array:
-            z = z - shift
-            along = (z * projection).sum(axis=1)
-            distances = np.square(lengths[:, 0]) - 2 * along - projection @ projection
-            return np.column_stack([bounded.row_lengths(z * z / units), distances])
-
-        return mapped(2, sizes, self._frame.z, self._strips.lines.sizes)
+        projection = self._centre + shift
+        along = shifted.astype(np.float64) @ projection
+        return np.asarray(np.square(sizes[:, 0]) - 2 * along - projection @ projection)
 
     @property
     def _farthest(self) -> float:
