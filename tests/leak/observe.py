@@ -22,6 +22,7 @@ from farspan.border.messages import CROSSING_KINDS
 from farspan.dataflow.blocks import mixed
 from farspan.dataflow.messages import Message
 from farspan.dataflow.site import Address
+from farspan.kernels.products import Piece
 from farspan.sim import inprocess
 from farspan.sums.coded import CodedSum
 
@@ -49,9 +50,12 @@ class Seen(NamedTuple):
         """The rows as they were scaled down and cut."""
         scales = np.ones(rows.shape[1]) if self.scales is None else self.scales
         support = self.support or bounded.Support(scales > 0, scales == 0)
-        sizes = bounded.row_sizes(
-            (rows.indptr, rows.indices, rows.data), scales, support, self.cuts
+        csr = rows.indptr.astype("i8"), rows.indices.astype("i4"), rows.data.astype("f8")
+        piece, weights = (
+            Piece(0, len(scales), *csr, np.empty(0)),
+            bounded.item_weights(None, scales, support),
         )
+        sizes = bounded.row_sizes([piece], rows.shape[0], weights, self.cuts)
         most = 1 / np.linalg.norm(scores, axis=1).clip(1e-30)
         reach = bounded.Lines.reach(sizes, self.breadth, self.least, bounded.LOWEST)
         own = sp.csr_array(rows * np.minimum(most / reach, 1)[:, None])

@@ -6,12 +6,12 @@ import pytest
 from farspan.accountant import epsilon_of
 from farspan.algorithm.privacy import release
 from farspan.algorithm.privacy.release import Outlet
-from farspan.algorithm.privacy.sizes import RowSizes
 from farspan.codec.exact import pack
 from farspan.dataflow.local import LocalSite
 from farspan.dataflow.messages import Message
 from farspan.dataflow.site import Address
 from farspan.errors import Refused
+from farspan.kernels.products import lay_out
 from farspan.keystream import Key
 from farspan.sim.inprocess import LocalSource, fit
 from farspan.specs import Allowance, SolverSettings, Weighting
@@ -66,15 +66,14 @@ def test_any_one_site_faces_the_noise_that_was_paid_for(policy, monkeypatch):
 
 def test_any_change_to_a_shard_changes_its_digest():
     shards = [
-        ([0, 2, 4], [1, 5, 2, 4], [1, 2, 1, 2]),
-        ([0, 2, 4], [1, 5, 2, 4], [2, 1, 1, 2]),
-        ([0, 2, 4], [1, 5, 2, 4], [1, 2.0000001, 1, 2]),
+        ([0, 2, 4], [1, 2, 4, 5], [1, 2, 1, 2]),
+        ([0, 2, 4], [1, 2, 4, 5], [2, 1, 1, 2]),
+        ([0, 2, 4], [1, 2, 4, 5], [1, 2.0000001, 1, 2]),
         ([0, 2, 4], [1, 4, 2, 5], [1, 2, 1, 2]),
-        ([0, 1, 4], [1, 5, 2, 4], [1, 2, 1, 2]),
+        ([0, 1, 4], [1, 2, 4, 5], [1, 2, 1, 2]),
     ]
-    found = [RowSizes.of(*map(np.array, s[:2]), np.array(s[2], float)) for s in shards]
-    assert len({own.digest.tobytes() for own in found}) == len(shards)
-    np.testing.assert_allclose(np.square(found[0].lengths), 5)
+    found = [lay_out(*map(np.array, shard), 6, 8) for shard in shards * 2]
+    assert len(set(map(Key(bytes(32)).digest, found))) == len(shards)
 
 
 @pytest.mark.parametrize("limited", [False, True], ids=["exposure", "epsilon"])

@@ -18,7 +18,8 @@ import scipy.sparse as sp
 
 from farspan.accountant import FIRST_SHARE
 from farspan.algorithm import privacy, snapshot
-from farspan.algorithm.privacy import lookout, variances
+from farspan.algorithm.layout import Layout
+from farspan.algorithm.privacy import bounded, lookout, variances
 from farspan.algorithm.privacy.release import Outlet
 from farspan.codec.exact import pack
 from farspan.dataflow.messages import pooled
@@ -158,13 +159,27 @@ def test_so_does_a_row_that_doubles_the_shards(monkeypatch):
 
 
 def test_so_does_a_row_that_changes_the_form_of_its_tiles():
-    """The two forms round the other rows' scores differently, which the proof leaves out."""
     rng, count = np.random.default_rng(0), 2000
     items = (rng.integers(ITEMS // 4, size=(count, 4)) + ITEMS // 4 * np.arange(4)).ravel()
     x = sp.csr_array((rng.random(len(items)), items, 4 * np.arange(count + 1)), (count, ITEMS))
     assert suits(count + 1, ITEMS, x.nnz + ITEMS) and not suits(count, ITEMS, x.nnz)
     first = Run(sites := [*USUAL, x], {})
     assert_contained(first, Run(with_row(sites, ROWS["a huge row"]), {}, first))
+
+
+@pytest.mark.parametrize("large", [False, True], ids=["two bytes", "one byte"])
+@pytest.mark.parametrize("weighting", [Weighting(), Weighting(values="log1p", idf=True)])
+def test_a_row_that_turns_a_shard_into_floats_moves_no_other_part(weighting, large, monkeypatch):
+    """Its one value is too small to count, so only histograms tell it from a row of one zero."""
+    monkeypatch.setattr(snapshot, "shard_count", lambda *_: 1)
+    if large:
+        monkeypatch.setattr(bounded, "_MOST_FINE", 0)
+        monkeypatch.setattr(Layout, "small", False)
+    sites, options = generated(12000, ITEMS, 100, sites=2), {"weighting": weighting}
+    first = Run(with_row(sites, one_row(POPULAR[0], 0)), options)
+    second = Run(with_row(sites, ROWS["a minute value"]), options, first)
+    found = [whole for kind, whole, _ in moves(first, second) if kind not in ("caps", "fill")]
+    assert len(found) > 15 and not any(found)
 
 
 @cache

@@ -43,6 +43,7 @@ class Forward(NamedTuple):
     matrix: Matrix
     scale: float
     loads: Array
+    summing: products.Summing
 
     @property
     def tiles(self) -> Parts:
@@ -84,8 +85,8 @@ class Forward(NamedTuple):
                     z.fill(0)
             wide = [pair for pair in pairs if products.columns_of(pair[0]) > len(w.scale)]
             cut = [pair for pair in pairs if products.columns_of(pair[0]) == len(w.scale)]
-            products.add_scores(wide, layout.span(strips.start).start, w, site.device)
-            products.add_scores(cut, 0, w, site.device)
+            products.add_scores(wide, layout.span(strips.start).start, w, site.device, self.summing)
+            products.add_scores(cut, 0, w, site.device, self.summing)
             if strips.stop == layout.strips:
                 for (_, z), r in zip(pairs, factors, strict=True):
                     if r is not None:

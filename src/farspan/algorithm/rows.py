@@ -12,6 +12,7 @@ from farspan.algorithm.columns import Columns
 from farspan.algorithm.forward import Forward
 from farspan.algorithm.grid import Grid, Shape, plan
 from farspan.algorithm.job import Job
+from farspan.algorithm.layout import shard_count
 from farspan.algorithm.matrix import Matrix
 from farspan.algorithm.rounding import Precision
 from farspan.algorithm.transposed import Transposed
@@ -25,6 +26,7 @@ from farspan.kernels import products
 from farspan.kernels.dense import greater_of, rescale, weighted_sum
 from farspan.kernels.products import Narrow
 from farspan.kernels.records import Records, packed
+from farspan.kernels.runs import suits
 from farspan.sums.strips import StripCode
 
 _VALUES_PER_CALL = 2**21  # of a product; a call costs about as much as that many
@@ -83,7 +85,9 @@ class Rows:
         self.shards = matrix.raw.units  # this node's
         self.scale = scale
         self._shares = shares
-        self._forward = Forward(site, layout, columns, matrix, scale, grid.loads)
+        self._forward = Forward(
+            site, layout, columns, matrix, scale, grid.loads, _summing(job, columns)
+        )
         self._transposed = Transposed(site, ByColumn(site, self.tiles), grid, split.holders)
 
     @classmethod
@@ -287,13 +291,46 @@ class Rows:
 
         return z._replace(part=part) if self.matrix.row_factors else z
 
-    def exact_loadings(self, name: str, z: Block, step: float) -> Product:
-        """X'Z / step in int64, without the centring, for integers Z and multiples X of `step`."""
+    def exact_loadings(
+        self, name: str, z: Parts, width: int, planes: int, units: Callable[[int], Array]
+    ) -> Block:
+        """X'Z without the centring, as by an exact `products.loadings`, in each item's `units`.
+
+        A part of `z` is a `Narrow` of integers of one or two bytes, which are its `planes`.
+        Those are multiplied side by side.
+        """
+        site, layout, c = self.site, self.layout, self.matrix.item_factors
+
+        def in_planes(values: Array, scale: Array, r: Array | None) -> Arrays:
+            scale = (scale if r is None else scale * r).astype(np.float32)
+            scale[scale < np.finfo(np.float32).tiny] = 0  # it may have been rounded far up
+            return packed(Narrow(_planes(values), scale))
+
+        async def of_shard(shard: int) -> Arrays:
+            values, scale = await z(shard)
+            return await site.compute(in_planes, values, scale, await self.matrix.r(shard))
+
+        def unpacked(part: Arrays) -> Records:
+            return Records.over(part[0], part[1], planes * width, "int8")
 
         async def steps() -> Callable[[int], Array]:
-            return lambda strip: np.full(self.layout.items(strip), step / self.scale)
+            return lambda s: units(s) / self.scale / (1 if c is None else c[layout.span(s)])
 
-        return self._integer_loadings(name, z, "float64", steps)[0]
+        def add_up(strip: int, parts: list[Arrays]) -> Array:
+            whole = _added(parts, np.zeros((layout.items(strip), planes * width), np.int64))
+            return whole if planes == 1 else whole[:, :width] + (whole[:, width:] << 8)
+
+        async def part(strip: int) -> Deferred:
+            return partial(add_up, strip, await gather(strip))
+
+        def drop() -> None:
+            forget()
+            operands.drop()
+
+        operands = Parts(site, f"operands of {name}", self.shard_holders, of_shard)
+        run = max(1, _VALUES_PER_CALL // (layout.strip_width * width))
+        gather, forget = self._transposed.sums(name, operands, unpacked, steps, run, exact=True)
+        return Block(width, part, drop)
 
     def _integer_loadings(
         self,
@@ -324,9 +361,7 @@ class Rows:
 
         def add_up(strip: int, parts: list[Arrays]) -> Array:
             whole = np.zeros((self.layout.items(strip), z.width), _integer_type(dtype))
-            for own in parts:
-                products.add_loadings(whole, own)
-            return whole
+            return _added(parts, whole)
 
         async def part(strip: int) -> Deferred:
             return partial(add_up, strip, await gather(strip))
@@ -335,6 +370,27 @@ class Rows:
         run = max(1, _VALUES_PER_CALL // (self.layout.strip_width * z.width))
         gather, forget = self._transposed.sums(name, operands, unpacked, steps, run)
         return Product(Block(z.width, part), Block(z.width, rounded, drop)), records
+
+
+def _summing(job: Job, columns: Columns) -> products.Summing:
+    """In a private job no row may change another's scores, so only public sizes have a say."""
+    if not job.is_private:
+        return products.Summing.FASTEST
+    shards = shard_count(columns.rows, columns.entries, job.columns)
+    crowded = suits(columns.rows // shards, job.columns, columns.entries // shards)
+    return products.Summing.ROUNDED if crowded else products.Summing.IN_ORDER
+
+
+def _added(parts: list[Arrays], total: Array) -> Array:
+    for part in parts:
+        products.add_loadings(total, part)
+    return total
+
+
+def _planes(values: Array) -> Array:
+    """Signed low bytes, and after them any high ones, each of which counts for 256."""
+    low = values.astype(np.int8, copy=False)
+    return low if low is values else np.hstack([low, ((values - low) >> 8).astype(np.int8)])
 
 
 def _integer_type(dtype: str) -> np.dtype[np.signedinteger]:

@@ -3,7 +3,6 @@
 from typing import Any
 
 import numpy as np
-from numpy.typing import DTypeLike
 
 from farspan.kernels.jit import Array, aligned, element, frozen, inlined, kernel, pasted
 from farspan.kernels.lanes import LANES, lane_max, maximum, repeated
@@ -34,7 +33,7 @@ def squared_rows(a: Array) -> Array:
 
 
 def integers(
-    a: Array, factors: Array | float, most: Array | float, dtype: DTypeLike
+    a: Array, factors: Array | float, most: Array | float, dtype: type[np.signedinteger]
 ) -> tuple[Array, Array]:
     """Each row times its factor, as int16 or int32, and the lengths of the results.
 
@@ -42,7 +41,7 @@ def integers(
     A row that is not finite becomes zeros.
     """
     factors, most = (frozen(np.broadcast_to(each, len(a)), np.float64) for each in (factors, most))
-    assert ((most >= 0) & (most <= np.iinfo(np.dtype(dtype)).max)).all(), "a bound does not fit"
+    assert ((most >= 0) & (most <= np.iinfo(dtype).max)).all(), "a bound does not fit"
     rounded, lengths = np.empty(a.shape, dtype), np.empty(len(a))
     _round(_floats(a), factors, most, np.empty(a.shape[1]), rounded, lengths)
     return rounded, lengths

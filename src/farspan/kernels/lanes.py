@@ -87,7 +87,8 @@ def _extreme(comparison: str) -> Compiled:
 
         def build(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
             pair = _as_vectors(context, builder, vector, signature.args, arguments)
-            compare = builder.fcmp_ordered if vector == _FLOATS else builder.icmp_signed
+            real = isinstance(vector.dtype, types.Float)
+            compare = builder.fcmp_ordered if real else builder.icmp_signed
             return builder.select(compare(comparison, *pair), *pair)
 
         return vector(left, right), build

@@ -7,6 +7,7 @@ from functools import partial
 import numpy as np
 
 from farspan.kernels import (
+    bounds,
     compact,
     dense,
     gaussian,
@@ -44,7 +45,6 @@ def all_tasks() -> list[Task]:
             for crowded in (True, False)
             for m in _WIDTHS
         ),
-        *(partial(_loadings, crowded, "float64", m) for crowded in (True, False) for m in _WIDTHS),
     ]
 
 
@@ -56,8 +56,8 @@ def tasks_of_job(width: int, crowded: bool) -> tuple[list[Task], list[Task]]:
     kinds = [*likely, *((dtype, m) for m in nearest for dtype in ("int16", "int8"))]
     tasks: list[Task] = [partial(each, crowded, *kind) for kind in kinds for each in _PRODUCTS]
     count = len(_PRODUCTS) * len(likely)
-    private = [partial(_loadings, crowded, "float64", m) for m in (width, _WIDTHS[0])]
-    private += [partial(_loadings, crowded, "int8", m, True) for m in (width, _WIDTHS[0])]
+    widths = width, 2 * width, *_WIDTHS[:2]
+    private = [partial(_loadings, crowded, "int8", m, True) for m in widths]
     private += [partial(_private_scores, crowded, m) for m in (width, _WIDTHS[0])]
     return [*_DENSE, *tasks[:count], *_PASSES], [*private, *tasks[count:]]
 
@@ -151,10 +151,21 @@ def _pass_over_matrices() -> None:
 
 
 def _bound_rows() -> None:
-    for real, whole in itertools.product(("float32", "float64"), ("int32", "int16")):
+    for real in "float32", "float64":
         integers.squared_rows(ones := np.ones((1, 1), real))
-        rounded, _ = integers.integers(ones, 1, 1, whole)
+        integers.integers(ones, 1, 1, np.int32)
+        rounded, _ = integers.integers(ones, 1, 1, np.int16)
     integers.outer_sum(rounded, rounded)
 
 
-_PASSES = _bound_rows, _pass_over_entries, _pass_over_matrices, _round
+def _bound_entries() -> None:
+    weights = np.ones((_SIDE, bounds.WEIGHTS), np.float32)
+    counts, reals = (next(products.pieces(_tiles(True, value))) for value in _VALUES[1:])
+    for piece in counts, reals, reals._replace(codes=reals.codes.astype(np.float64)):
+        sums = np.zeros((_SIDE, 2), np.int64)
+        bounds.add_signed_sums(piece, weights[:, 0], weights[:, 0], 1, sums)
+        bounds.add_weighted_sizes(piece, weights, np.zeros((_SIDE, 2 * bounds.WEIGHTS)))
+        bounds.add_ranges(piece, weights, np.zeros((_SIDE, 2)))
+
+
+_PASSES = _bound_rows, _bound_entries, _pass_over_entries, _pass_over_matrices, _round

@@ -6,38 +6,39 @@ values alone. Parts are rounded to integers first, so no row changes how another
 """
 
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
-from farspan.algorithm import moments
-from farspan.algorithm.layout import Layout
+from farspan.algorithm.matrix import Matrix
 from farspan.algorithm.rows import Rows
-from farspan.arrays import Array, reciprocal, row_of_each_entry
+from farspan.arrays import Array, reciprocal
 from farspan.dataflow.blocks import Block, Deferred, cached, mapped
 from farspan.dataflow.parts import Parts, on_every_node, total
 from farspan.dataflow.site import Arrays, Site
-from farspan.kernels import compact, products
+from farspan.kernels import products
+from farspan.kernels.bounds import WEIGHTS, add_ranges, add_signed_sums, add_weighted_sizes
 from farspan.kernels.integers import integers, outer_sum, squared_rows
-from farspan.kernels.lengths import peaks, squared_lengths
+from farspan.kernels.products import Narrow, Piece
 
-# An entry has up to 23 bits once it is centred, a score 14, and a shard 2 ** 16 rows. So float64
-# holds every partial sum of a shard exactly.
-_ENTRY_BITS, _SCORE_BITS = 22, 14
-_CHUNK_ROWS = 2048
+_ENTRY_BITS = 22  # of a value in an item's sum, and of a row's part in `vectors`
+_SCORE_BITS = 14  # of a row's part in a Gram matrix
+_MOST_WEIGHT = 2**15 - 1  # to which `Rows.exact_loadings` cuts an entry's
+_BYTE = 127  # the largest score in a large job's pass
+_FINE_LENGTH = 256 * _BYTE  # of a row's scores in any other pass, where they have two bytes
+_MOST_FINE = 2**27  # entries, above which a job is large
+_HEADROOM = 4  # over the value bound: the least that a large job's weights have room for
+_SCALE_STEPS = 2**10  # in 1, to which the items' scales are rounded down
+_HAIR = 1 - 2.0**-20  # so that float32's rounding takes no row over its bound
 _WIDE = 32  # items for each direction. With fewer, cutting values biases more than it saves.
 _FEWEST_SPARES = 8
-_MOST_CUT = 2**27  # entries. With more, cutting values would take long.
 _MILD_RANGE = 10  # of a row's largest value over its smallest
 _LEAST_RANGE = 1.001  # the same, so that equal values are treated alike however they are held
 _RARE_BREADTH = 16  # the most lines of rare items over which a row may spread its full cap
 _SHORT_ROW = 32  # a row of n rare items gets at most n over this of the cap's square in each line
-_HIGHEST, _USUAL, LOWEST, _RARE, _UNSHOWN = 3, 4, 5, 6, 7  # columns of `Lines.sizes`
-
-Entries = tuple[Array, Array, Array]
-"""The indptr, indices and values of CSR rows."""
+_USUAL, LOWEST, _RARE, _UNSHOWN = 4, 5, 6, 7  # columns of `Lines.sizes`
 
 
 class Sum(NamedTuple):
@@ -59,22 +60,24 @@ class Support(NamedTuple):
 
 
 def grid(row_bound: float) -> float:
-    """The power of two of which all entries of a private job are multiples."""
+    """The power of two of which the items' sums are multiples."""
     return math.ldexp(1.0, math.frexp(row_bound)[1] - _ENTRY_BITS)
 
 
-def within(indptr: Array, values: Array, row_bound: float) -> Array:
-    """The values of CSR rows, of which the longer ones are scaled down to that length."""
-    factors = _factors(np.sqrt(squared_lengths(indptr, values)), row_bound)
-    return values if (factors == 1).all() else values * np.repeat(factors, np.diff(indptr))
-
-
 def on_grid(values: Array, step: float) -> Array:
-    """Rounded towards zero, which makes no row longer. One value, broadcast, stays so."""
-    if values.strides == (0,) and len(values) > 1:
-        return np.broadcast_to(on_grid(values[:1], step), values.shape)
-    own = values if 2.0**-100 < step < 2.0**100 else values.astype(np.float64)
-    return np.asarray(np.trunc(own / step) * step)
+    """Rounded towards zero."""
+    return np.asarray(np.trunc(values / step) * step)
+
+
+def within(matrix: Matrix, row_bound: float) -> Matrix:
+    """With the longer rows scaled down to that length. No entry is rewritten."""
+    name, sizes = f"within {row_bound}", matrix.sizes
+
+    async def factors(shard: int) -> Arrays:
+        return [_factors((await sizes(shard))[0], row_bound)]
+
+    own = Parts(matrix.site, f"factors {name} of {matrix.name}", sizes.holders, factors, None)
+    return matrix.scaled(name, own)
 
 
 def row_lengths(a: Array) -> Array:
@@ -155,81 +158,83 @@ def triangle(packed: Array) -> Array:
     return matrix
 
 
-def item_sums(
-    site: Site,
-    layout: Layout,
-    entries: Callable[[int], Awaitable[Callable[[], Entries]]],
-    shards: tuple[list[str], int],
-    name: str,
-    bounds: tuple[float, float],
-) -> Sum:
+def item_sums(matrix: Matrix, name: str, bounds: tuple[float, float]) -> Sum:
     """Each item's sums of positive and of negative values, by band.
 
     `bounds` are those of a row's length and of one value. The two sums share no entry, so a row's
-    part is as long as the row. `shards` are their holders, and the bytes that reading one takes.
+    part is as long as the row.
     """
-    row_bound, step = bounds[0], grid(bounds[0])
-    value_bound = max(float(on_grid(np.array([min(bounds)]), step)[0]), step)
+    site, layout, step = matrix.site, matrix.layout, grid(bounds[0])
+    matrix, most = within(matrix, bounds[0]), max(int(min(bounds) / step), 1)
+    items = np.empty(0) if matrix.item_factors is None else matrix.item_factors
 
-    def tally(make: Callable[[], Entries]) -> Arrays:
-        indptr, indices, values = make()
-        values = on_grid(within(indptr, values, row_bound), step)
-        if len(values) and max(values.max(), -values.min()) > value_bound:
-            values = values.clip(-value_bound, value_bound)
-        none = np.zeros(1, np.int64), indices[:0], values[:0]
-        signs = [(indptr, indices, values), none]
-        if values.min(initial=0) < 0:
-            signs = [(indptr, indices, a.clip(0)) for a in (values, -values)]
-        each = (moments.shard_part(*own, layout.columns, layout.band_width) for own in signs)
-        return [array for part in each for array in part]
+    def add(raw: Arrays, factors: Array | None, sums: Array | None) -> Array:
+        assert factors is not None
+        sums = np.zeros((layout.columns, 2), np.int64) if sums is None else sums
+        factors = factors / step
+        for piece in matrix.pieces(raw):
+            add_signed_sums(piece, factors, items, most, sums)
+        return sums
 
-    async def of_shard(shard: int) -> Arrays:
-        return await site.compute(tally, await entries(shard))
+    async def tally() -> Arrays:
+        free: list[Array] = []  # one for each task that runs at once
 
-    def on_this_node(sign: int) -> Callable[[int], Awaitable[Arrays]]:
-        async def of_band(band: int) -> Arrays:
-            span, signed = layout.band(band), slice(4 * sign, 4 * sign + 4)
-            parts = await tallies.local(lambda part: moments.band_of(band, span, part[signed]))
-            own = dict(zip(tallies.units, parts, strict=True))
-            return await site.compute(moments.band_part, own, span)
+        async def one(shard: int) -> None:
+            inputs = await matrix.raw(shard), await matrix.r(shard)
+            free.append(await site.compute(add, *inputs, free.pop() if free else None))
 
-        return of_band
+        await site.each(
+            matrix.raw.units, one, site.fitting(matrix.task_bytes + 16 * layout.columns)
+        )
+        return [await site.compute(_added, free, (layout.columns, 2))]
+
+    async def on_this_node(band: int) -> Arrays:
+        span = layout.band(band)
+        return await site.kept(f"tally of {name}", 0, tally, None, lambda own: [own[0][span]], True)
 
     async def part(band: int) -> Deferred:
-        signs = [await of_sign(band) for of_sign in by_node]
-        return lambda: np.asarray([moments.site_tally(own).total / step for own in signs]).T
+        parts = [own for (own,) in await by_node(band)]
+        return partial(_added, parts, parts[0].shape)
 
     def scales(band: int) -> Array:
         return np.ones((layout.band(band).stop - layout.band(band).start, 1))
 
-    tallies = Parts(site, f"tallies for {name}", shards[0], of_shard, shards[1], bulk=True)
-    by_node = [on_every_node(site, f"{name} {sign}", on_this_node(sign)) for sign in range(2)]
-    return Sum(part, 2, scales, step, row_bound, value_bound)
+    by_node = on_every_node(site, f"sums of {name}", on_this_node)
+    return Sum(part, 2, scales, step, bounds[0], most * step)
 
 
-def row_sizes(rows: Entries, scales: Array, support: Support, cuts: bool) -> Array:
+def item_weights(factors: Array | None, scales: Array, support: Support) -> Array:
+    """For `row_sizes`, given any factors of the items' values."""
+    weights = np.column_stack(
+        [np.ones(len(scales)), 1 / scales, support.rare / scales, ~support.shown]
+    )
+    if factors is not None:
+        weights *= factors[:, None]
+    return weights.astype(np.float32)
+
+
+def row_sizes(pieces: Iterable[Piece], rows: int, weights: Array, cuts: bool) -> Array:
     """Each row's length and largest value, and both again over the items' scales.
 
     Then its usual value over those, and the lowest to which `Lines` may cut its values.
     Then its reach in the rare items' lines, over which a short row has less breadth.
     Last, its largest value among the items that are not shown.
     """
-    indptr, indices, values = rows
-    length, peak = np.sqrt(squared_lengths(indptr, values)), peaks(indptr, values)
-    scaled = values / scales[indices]
-    usual = lowest = highest = peaks(indptr, scaled)
-    if cuts and values.strides != (0,):
-        each = abs(values).astype(np.float64)
-        smallest = reciprocal(peaks(indptr, reciprocal(each)))
+    sizes, ranges = np.zeros((rows, 2 * WEIGHTS)), np.tile([0, np.inf], (rows, 1))
+    for piece in pieces:
+        add_weighted_sizes(piece, weights, sizes)
+        if cuts:
+            add_ranges(piece, weights, ranges)
+    length, scaled_length, rare_length, _ = np.sqrt(sizes.T[:WEIGHTS])
+    peak, highest, _, unshown = sizes.T[WEIGHTS:]
+    usual = lowest = highest
+    if cuts:
+        cubes, smallest = ranges.T
         mild = (peak > _LEAST_RANGE * smallest) & (peak <= _MILD_RANGE * smallest)
         lowest = np.where(mild, np.minimum(smallest, highest), highest)
-        cubes = squared_lengths(indptr, each * np.sqrt(each))
-        usual = (highest * cubes * reciprocal(length * length * peak)).clip(lowest, highest)
-    scaled_length = np.sqrt(squared_lengths(indptr, scaled))
+        usual = (highest * (cubes * reciprocal(length * length * peak))).clip(lowest, highest)
     entries = np.square(scaled_length * reciprocal(usual)).clip(1)  # of items that have lines
-    breadth = np.minimum(entries * entries / _SHORT_ROW, _RARE_BREADTH)
-    reach = np.sqrt(squared_lengths(indptr, scaled * support.rare[indices]) / breadth)
-    unshown = peaks(indptr, values * ~support.shown[indices])
+    reach = rare_length / np.sqrt(np.minimum(entries * entries / _SHORT_ROW, _RARE_BREADTH))
     return np.column_stack([length, peak, scaled_length, highest, usual, lowest, reach, unshown])
 
 
@@ -237,11 +242,12 @@ class Lines:
     """Sums of the rows times their scores, with a line for each of some items.
 
     Those are the `places` of each strip, and `scales` has a positive number for each of them and
-    infinity for all other items. The rows' entries are multiples of `step`.
+    infinity for all other items. Few rows have a value over the `value_bound`.
 
     A row that would add more than a cap to a line is scaled down. In a wide catalogue its largest
     values are first cut, as far as to its smallest one, which keeps far more of a row of small
     counts. Rows with a wide range of values are only scaled, since cuts would turn them too far.
+    So are all rows of a large job, whose scores have one byte where those of others have two.
     """
 
     def __init__(
@@ -250,18 +256,21 @@ class Lines:
         places: Callable[[int], Array],
         scales: Array,
         support: Support,
-        step: float,
+        value_bound: float,
     ) -> None:
-        self._rows, self._places, self._scales, self._step = rows, places, scales, step
-        self._shown = support.shown
+        self._rows, self._places, self._scales, self._shown = rows, places, scales, support.shown
+        self._fine = rows.columns.entries <= _MOST_FINE
+        self._largest = math.inf if self._fine else _HEADROOM * value_bound
         wide = np.isfinite(scales).sum() > _WIDE * (rows.layout.k + _FEWEST_SPARES)
-        self.cuts = bool(wide and rows.columns.entries <= _MOST_CUT)
+        self.cuts = bool(wide and self._fine)
+        weights = item_weights(rows.matrix.item_factors, scales, support)
 
-        def measure(tiles: Arrays) -> Array:
-            return row_sizes(products.entries(tiles), scales, support, self.cuts) * rows.scale
+        def measure(tiles: Arrays, factors: Array | None) -> Array:
+            sizes = row_sizes(products.pieces(tiles), products.rows_of(tiles), weights, self.cuts)
+            return np.asarray(sizes * rows.scale * (1 if factors is None else factors[:, None]))
 
         async def part(shard: int) -> Deferred:
-            return partial(measure, await rows.tiles(shard))
+            return partial(measure, await rows.tiles(shard), await rows.matrix.r(shard))
 
         self.sizes = cached(rows.site, "sizes of tiles", rows.shard_holders, Block(8, part))
         """As by `row_sizes`."""
@@ -291,90 +300,67 @@ class Lines:
         A row x with scores b adds x[j] b to line j. Over the scales, that is at most `cap` in
         each line, and `cap * sqrt(breadth)` in all. No b is longer than `cap / least`.
         The lines of rare items have a far smaller breadth, as in `row_sizes`.
+
+        In integers, that is b's direction times a whole weight for each entry. Two-byte directions
+        all have one length, so the limit on a weight is what cuts a value to the cap.
         """
-        rows, step = self._rows, math.ldexp(cap / least, -_SCORE_BITS)
+        rows, site, width, fine = self._rows, self._rows.site, scores.width, self._fine
+        top = cap * min(self._largest / least, 1)
+        unit = top / (_MOST_WEIGHT * (_FINE_LENGTH if fine else _BYTE) * _SCALE_STEPS)
 
-        def rounded(make: Deferred, sizes: Deferred) -> Array:
-            z, own = make(), sizes()
-            most = cap / (self.reach(own, breadth, least, LOWEST) * step)
-            return integers(z, 1 / step, most, np.int16)[0]
+        def rounded(make: Deferred, sizes: Deferred) -> Narrow:
+            return _directions(make(), cap / self.reach(sizes(), breadth, least, LOWEST), fine)
 
-        async def of_shard(shard: int) -> Deferred:
-            return partial(rounded, await scores.part(shard), await self.sizes.part(shard))
+        async def of_shard(shard: int) -> Arrays:
+            inputs = await scores.part(shard), await self.sizes.part(shard)
+            return await site.compute(rounded, *inputs)
 
-        def effective(_: int, whole: Array, sizes: Array) -> Array:
-            parts = row_lengths(whole) * step * sizes[:, _USUAL]
-            factors = step * _factors(parts, cap)
-            return np.asarray(whole * factors.astype(np.float32)[:, None])
+        def counted(z: Narrow, sizes: Deferred) -> Array:
+            parts = row_lengths(own := products.widen(z)) * sizes()[:, _USUAL]
+            return times(own, _factors(parts, cap)) if self.cuts else own
+
+        async def effective(shard: int) -> Deferred:
+            return partial(counted, Narrow(*await whole(shard)), await self.sizes.part(shard))
+
+        def units(strip: int) -> Array:
+            """How many of the sum's units the product's 1 stands for, in each item's line."""
+            return np.asarray(np.floor(self._scales[rows.layout.span(strip)] * _SCALE_STEPS))
 
         async def part(strip: int) -> Deferred:
-            make, cut = await product.strips.part(strip), await excess.part(strip)
-            shown = self._shown[rows.layout.span(strip)][places := self._places(strip), None]
-            return lambda: (make() - cut())[places] * shown
+            make, places = await product.part(strip), self._places(strip)
+            shown = self._shown[rows.layout.span(strip)][places]
+            return lambda: make()[places] * (units(strip)[places] * shown)[:, None]
 
         def scales(strip: int) -> Array:
             return np.asarray(self._scales[rows.layout.span(strip)][self._places(strip), None])
 
         def drop() -> None:
             whole.drop()
-            excess.drop()
-            product.scores.drop()
+            product.drop()
 
-        whole = cached(
-            rows.site, f"capped {name}", rows.shard_holders, Block(scores.width, of_shard)
-        )
-        product = rows.exact_loadings(name, whole, self._step)
-        excess = self._excess(name, whole, cap / step)
-        sums = Sum(part, scores.width, scales, self._step * step, cap * math.sqrt(breadth), cap)
-        return sums, mapped(scores.width, effective, whole, self.sizes)._replace(drop=drop)
+        whole = Parts(site, f"capped {name}", rows.shard_holders, of_shard)
+        product = rows.exact_loadings(name, whole, width, 1 + fine, lambda s: units(s) * unit)
+        sums = Sum(part, width, scales, unit, cap * math.sqrt(breadth), cap)
+        return sums, Block(width, effective, drop)
 
-    def _excess(self, name: str, scores: Block, cap: float) -> Block:
-        """By strip: the part of the exact product that comes from values beyond the cap."""
-        rows, site, layout = self._rows, self._rows.site, self._rows.layout
 
-        def beyond(tiles: Arrays, make: Deferred, sizes: Deferred) -> Arrays:
-            """The items in ascending order, the rows, what is cut off, and all rows' scores."""
-            limits = cap / row_lengths(z := make()).clip(1)
-            if (sizes()[:, _HIGHEST] <= limits).all():
-                return [*np.zeros((3, 0), np.int32), z[:0]]
-            indptr, items, values = products.entries(tiles)
-            row, values = row_of_each_entry(indptr), values * np.float64(rows.scale / self._step)
-            most = np.floor(limits[row] * self._scales[items] / self._step)
-            over = np.flatnonzero(abs(values) > most)
-            over = over[np.argsort(items[over], kind="stable")]
-            cut = np.rint(values[over] - np.copysign(most[over], values[over]))
-            return [items[over], row[over], cut.astype(np.int32), z]
+def _directions(z: Array, most: Array, fine: bool) -> Narrow:
+    """Scores as integers and a scale for each row. A row that is longer than its `most` is cut."""
+    lengths = row_lengths(z)
+    if fine:
+        factors = (_FINE_LENGTH - math.sqrt(z.shape[1])) * reciprocal(lengths)
+    else:
+        factors = _BYTE * reciprocal(abs(z).max(axis=1, initial=0).astype(np.float64))
+    values, rounded = integers(z, factors, _FINE_LENGTH, np.int16)
+    scale = _HAIR * np.fmin(lengths, most) * reciprocal(rounded)
+    return Narrow(values if fine else values.astype(np.int8), scale)
 
-        async def of_shard(shard: int) -> Arrays:
-            inputs = await rows.tiles(shard), await scores.part(shard), await self.sizes.part(shard)
-            return await site.compute(beyond, *inputs)
 
-        def lines(strip: int, shards: list[Arrays]) -> Arrays:
-            import scipy.sparse as sp  # a node starts faster without it
-
-            span, sums = layout.span(strip), np.zeros((layout.items(strip), scores.width), np.int64)
-            for items, row, cut, z in shards:
-                own = slice(*np.searchsorted(items, [span.start, span.stop]))
-                used, row = np.unique(row[own], return_inverse=True)
-                entries = cut[own].astype(np.int64), (items[own] - span.start, row)
-                sums += sp.csr_array(entries, (len(sums), len(used))) @ z[used].astype(np.int64)
-            return compact.of(sums, scores.width)
-
-        async def on_this_node(strip: int) -> Arrays:
-            return await site.compute(lines, strip, await by_shard.local())
-
-        def add_up(strip: int, parts: list[Arrays]) -> Array:
-            whole = np.zeros((layout.items(strip), scores.width), np.int64)
-            for own in parts:
-                products.add_loadings(whole, own)
-            return whole
-
-        async def part(strip: int) -> Deferred:
-            return partial(add_up, strip, await by_node(strip) if self.cuts else [])
-
-        by_shard = Parts(site, f"excess of {name}", rows.shard_holders, of_shard)
-        by_node = on_every_node(site, f"excess lines of {name}", on_this_node)
-        return Block(scores.width, part, by_shard.drop)
+def _added(parts: list[Array], shape: tuple[int, ...]) -> Array:
+    whole = np.zeros(shape, np.int64)
+    for part in parts:
+        whole += part
+    return whole
 
 
 def _factors(sizes: Array, most: Array | float) -> Array:

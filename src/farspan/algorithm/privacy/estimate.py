@@ -24,7 +24,9 @@ from farspan.dataflow.blocks import Block, Deferred, combine, inner, mapped, mix
 _DEPENDENT = 1e-5  # of a direction's square: the least that must lie outside the earlier ones
 _SHIFT = 0.5  # of the weakest value: the most that an item's own spread lengthens its step by
 _LEAST_VALUE = 0.5  # of a direction's last value, or of what its items' spreads give it
-_WIDE_RANGE = 100  # of values, from which directions are rounded finely
+# Rounding to bytes turns a direction by a squared sine of 7e-5. Two bytes serve if that share of
+# the largest value nears the least, or if the least may be only a floor.
+_WIDE_RANGE = 1000
 _USEFUL = 0.05  # of a value: the noise on a whole row of a Gram matrix
 _UNEVEN = 3  # the mean rise of the values over their median rise
 _MOST_MAGNIFIED = 3
@@ -116,7 +118,8 @@ async def framed(
     blocks, m = [frame.w for frame in (against, base) if frame] + [w], w.width
     overlap = mirrored(await strips.sum(_overlap, *blocks))
     mix = orthonormal(overlap[-m:, -m:] if base else overlap)[:, -m:]
-    fine = strips.rows.layout.small or values.max() > _WIDE_RANGE * values.min()
+    least = max(values.max() / _WIDE_RANGE, 2 * _FLOORS[0] * values[: strips.k].mean())
+    fine = strips.rows.layout.small or values.min() < least
     along = overlap[:m, m:] @ mix if base else np.zeros((0, m))
     rounded, scores = strips.multiplied(mixed(blocks, np.vstack([-along, mix])), fine)
     frame = Frame([rounded], [scores], np.eye(m), values)

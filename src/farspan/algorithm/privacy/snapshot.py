@@ -1,67 +1,46 @@
 """Turns a site's snapshot into a private job's bounded matrix."""
 
 import math
-from collections.abc import Awaitable, Callable
-from functools import partial
+from functools import cache, partial
 
 import numpy as np
 
 from farspan.algorithm.columns import Columns
-from farspan.algorithm.matrix import Matrix
+from farspan.algorithm.matrix import Entries, Matrix
 from farspan.algorithm.privacy import bounded, items, rare
-from farspan.algorithm.privacy.bounded import Entries
 from farspan.algorithm.privacy.items import Items
 from farspan.algorithm.privacy.release import Outlet
-from farspan.algorithm.privacy.sizes import RowSizes
 from farspan.algorithm.privacy.strips import Strips
 from farspan.algorithm.privacy.survey import Survey, longest, picked_bound, surveyed
 from farspan.algorithm.snapshot import Snapshot
 from farspan.arrays import Array
 from farspan.codec.exact import pack
-from farspan.dataflow.blocks import Block, Deferred, cached
+from farspan.dataflow.blocks import Block, Deferred, mapped
 from farspan.dataflow.messages import note
-from farspan.dataflow.parts import Parts, total
+from farspan.dataflow.parts import total
 from farspan.dataflow.site import Arrays
 from farspan.errors import Refused
-from farspan.kernels.lengths import peaks, squared_lengths
 from farspan.kernels.rows import rewrite
 
 _LONGEST = 2.0**16  # times the bound: what a row counts for in the site's own figures
-_DWARFED = (
-    1 / 8
-)  # other values over the centred ones, under which those are counted in larger units
-
-Read = Callable[[int], Awaitable[Callable[[], Entries]]]
+_DWARFED = 1 / 8  # other values over the centred ones, under which those get larger units
 
 
-def _bounded(row_bound: float, rows: Entries) -> Entries:
-    indptr, indices, values = rows
-    values = bounded.within(indptr, values, row_bound)
-    return indptr, indices, bounded.on_grid(values, bounded.grid(row_bound))
-
-
-def _centred(make: Callable[[], Entries], offsets: Array, factor: float) -> Entries:
+def _centred(offsets: Array, factor: float, rows: Entries) -> Entries:
     """Less the `offsets`. The columns that have one are then multiplied by the `factor`."""
     full = np.flatnonzero(offsets)
-    indptr, indices, values = rewrite(make(), full[:0], full, offsets[full], 1.0, np.float64)
+    indptr, indices, values = rewrite(rows, full[:0], full, offsets[full], 1.0, np.float64)
     return indptr, indices, np.where(offsets[indices] != 0, values * factor, values)
 
 
-def _measured(make: Callable[[], Entries]) -> Array:
-    indptr, _, values = make()
-    return np.column_stack([np.sqrt(squared_lengths(indptr, values)), peaks(indptr, values)])
+def _sizes(matrix: Matrix, first: int, stop: int) -> Block:
+    """Some of the rows' lengths, largest values and numbers of entries, side by side."""
+    sizes = matrix.sizes
 
-
-def _sizes(sizes: Parts, *measures: Callable[[RowSizes], Array]) -> Block:
     async def part(shard: int) -> Deferred:
-        own = RowSizes(*await sizes(shard))
-        return lambda: np.column_stack([measure(own) for measure in measures])
+        return partial(np.column_stack, (await sizes(shard))[first:stop])
 
-    return Block(len(measures), part)
-
-
-def _shards(matrix: Matrix) -> tuple[list[str], int]:
-    return matrix.raw.holders, matrix.task_bytes
+    return Block(stop - first, part)
 
 
 class BoundedSnapshot(Snapshot):
@@ -76,15 +55,13 @@ class BoundedSnapshot(Snapshot):
         bound = job.model.row_bound or (parent.row_bound if parent else None)
         raw, size = await self._read()
         source.begin("moments")
-        matrix = raw if job.model.weighting.idf else self._weighted(raw)
-        sizes = self._row_sizes(matrix)
-        outlet = await Outlet.open(site, job, source, size, await self._digest(sizes))
+        outlet = await Outlet.open(site, job, source, size, await self._digest(raw))
+        ones = raw.mapped("ones", np.ones_like)
         if job.model.weighting.idf:
-            self.idf = await self._idf(outlet, raw, sizes)
-            sizes = self._row_sizes(matrix := self._weighted(raw))
+            self.idf = await self._idf(outlet, ones)
+        matrix = self._weighted(raw)
 
-        shards, lengths = sizes.units, _sizes(sizes, lambda own: own.lengths)
-        both = _sizes(sizes, lambda own: own.lengths, lambda own: own.peaks)
+        shards, lengths, both = raw.raw.units, _sizes(matrix, 0, 1), _sizes(matrix, 0, 2)
         survey = bound and await surveyed(outlet, shards, both, bound)
         if not survey or (survey.outgrown and not job.model.row_bound):
             bound = await picked_bound(outlet, "lengths", shards, lengths)
@@ -92,19 +69,17 @@ class BoundedSnapshot(Snapshot):
         await self._note_bounded(shards, lengths, survey.row_bound, int(size[0]))
 
         exponent = -math.frexp(survey.row_bound)[1]
-        ones = self._ones(raw)
-        matrix = matrix.rewritten("bounded", partial(_bounded, survey.row_bound), releases=False)
-        survey, counted = await self._counted(outlet, survey, matrix.entries, _shards(matrix))
-        support = await rare.support(outlet, job, survey, counted, ones)
-        raw.free(shards)
+        survey, counted = await self._counted(outlet, survey, matrix)
+        support = await rare.support(outlet, job, survey, counted, partial(bounded.item_sums, ones))
         counts = counted.mass / survey.usual_value
         known = outlet.site_rows, outlet.entries, exponent, counted.mean, counts, counted.full
         columns = await site.compute(Columns.estimated, job.layout, *known)
+        matrix = bounded.within(matrix, survey.row_bound)
         rows = await self._rows(columns, matrix, int(size[0]), None)
         return await site.compute(Strips, rows, job, source, outlet, survey, counted, support)
 
     async def _counted(
-        self, outlet: Outlet, survey: Survey, entries: Read, shards: tuple[list[str], int]
+        self, outlet: Outlet, survey: Survey, matrix: Matrix
     ) -> tuple[Survey, Items]:
         """A column such as years would set the noise of all, so its mean is taken off first.
 
@@ -112,7 +87,7 @@ class BoundedSnapshot(Snapshot):
         """
         site, job, none = self._site, self._job, np.zeros(self._job.columns)
         old = await items.of_parent(site, job, self._source, outlet.rows)
-        sums = partial(bounded.item_sums, site, job.layout, entries, shards)
+        sums = partial(bounded.item_sums, matrix)
         offsets = await site.compute(items.offsets, outlet, old[0], survey)
         if not offsets.any():
             counted = await items.counted(outlet, job, survey, sums, old, none)
@@ -121,45 +96,45 @@ class BoundedSnapshot(Snapshot):
             if not offsets.any():
                 return survey, counted
         full, bound = np.flatnonzero(offsets), survey.row_bound
-        own = [shard for shard, node in enumerate(shards[0]) if node == site.node]
+        shards, within = matrix.raw.units, bounded.within(matrix, bound)
 
-        async def centred(factor: float, shard: int) -> Callable[[], Entries]:
-            return partial(_centred, await entries(shard), offsets, factor)
+        @cache
+        def centred(factor: float) -> Matrix:
+            change = partial(_centred, offsets, factor)
+            return within.rewritten(f"centred by {factor}", change, releases=False)
 
         async def survey_of(factor: float) -> Survey:
-            async def part(shard: int) -> Deferred:
-                return partial(_measured, await centred(factor, shard))
-
-            sizes = cached(site, f"centred sizes {factor}", shards[0], Block(2, part))
-            return await surveyed(outlet, own, sizes, await longest(outlet, own, sizes, bound))
+            sizes = _sizes(centred(factor), 0, 2)
+            length = await longest(outlet, shards, sizes, bound)
+            centred(factor).raw.drop()
+            return await surveyed(outlet, shards, sizes, length)
 
         about, others = await survey_of(1), await survey_of(0)
         factor = math.ldexp(1, math.frexp(others.value_bound / about.value_bound)[1] - 1)
         factor = factor if factor < _DWARFED else 1
         scaled = about if factor == 1 else about.beside(others, factor)
         units = np.where(offsets != 0, factor, 1.0)
-        sums = partial(bounded.item_sums, site, job.layout, partial(centred, factor), shards)
+        sums = partial(bounded.item_sums, centred(factor))
         counted = await items.counted(outlet, job, scaled, sums, old.times(units), offsets * units)
+        centred(factor).raw.drop()
         counted = counted.over(units)
         counted.mean[full] = bounded.on_grid(counted.mean[full], bounded.grid(survey.row_bound))
         return about._replace(row_bound=bound, bounded_share=survey.bounded_share), counted
 
-    def _row_sizes(self, matrix: Matrix) -> Parts:
-        async def of_shard(shard: int) -> Arrays:
-            make = await matrix.entries(shard)
-            return await self._site.compute(lambda: RowSizes.of(*make()))
+    async def _digest(self, raw: Matrix) -> Array:
+        """Of the rows' content, since equal rows have equal tiles. It never leaves the site."""
+        key = self._job.secret.derive("digest")
 
-        name = f"row sizes of {matrix.name}"
-        return Parts(self._site, name, matrix.raw.holders, of_shard, matrix.task_bytes)
+        def of_shard(shard: int, tiles: Arrays) -> Array:
+            return np.frombuffer(key.derive(shard).digest(tiles), np.uint16).astype(np.float64)
 
-    async def _digest(self, sizes: Parts) -> Array:
         async def term(shard: int) -> Deferred:
-            return partial(np.asarray, RowSizes(*await sizes(shard)).digest)
+            return partial(of_shard, shard, await raw.raw(shard))
 
         async def make() -> bytes:
             return pack(await summed())
 
-        summed = total(self._site, "digest", sizes.units, term)
+        summed = total(self._site, "digest", raw.raw.units, term, read_bytes=raw.task_bytes)
         return (await note(self._site, "digest", 0, make)).arrays(("f8", 16))[0]
 
     async def _note_bounded(
@@ -181,12 +156,7 @@ class BoundedSnapshot(Snapshot):
         long, removed, whole = (await note(self._site, "bounded", 0, make)).arrays(("f8", 3))[0]
         await self._source.note_bounded(bound, rows, int(long), float(removed / (whole or 1)))
 
-    def _ones(self, raw: Matrix) -> items.Sums:
-        """Of the rows with every value set to 1."""
-        ones = raw.mapped("ones", np.ones_like).entries
-        return partial(bounded.item_sums, self._site, self._layout, ones, _shards(raw))
-
-    async def _idf(self, outlet: Outlet, raw: Matrix, sizes: Parts) -> Array:
+    async def _idf(self, outlet: Outlet, ones: Matrix) -> Array:
         """From rows of ones, which have a bound of their own."""
         source, layout = self._source, self._layout
 
@@ -195,6 +165,7 @@ class BoundedSnapshot(Snapshot):
             found = [(await source.parent(layout.span(s))).idf for s in range(layout.strips)]
             return None if found[0] is None else np.concatenate([a for a in found if a is not None])
 
-        roots = _sizes(sizes, lambda own: np.sqrt(own.entries))
-        length = await picked_bound(outlet, "entries", sizes.units, roots)
-        return await items.idf(outlet, self._job, max(length, 1), self._ones(raw), of_parent)
+        roots = mapped(1, lambda _, entries: np.sqrt(entries), _sizes(ones, 2, 3))
+        length = await picked_bound(outlet, "entries", ones.raw.units, roots)
+        sums = partial(bounded.item_sums, ones)
+        return await items.idf(outlet, self._job, max(length, 1), sums, of_parent)

@@ -100,8 +100,8 @@ class Strips:
 
     async def measure(self) -> None:
         """Call it once, before the first pass."""
-        outlet, step = self.outlet, bounded.grid(self.survey.row_bound) * self.scale
-        self.lines = bounded.Lines(self.rows, self.places, self.scales, self.support, step)
+        outlet, value = self.outlet, self.survey.value_bound * self.scale
+        self.lines = bounded.Lines(self.rows, self.places, self.scales, self.support, value)
 
         def sizes(_: int, own: Array) -> Array:
             return np.column_stack([own[:, 0], own[:, 3], own[:, 2] / own[:, 3].clip(1e-300)])

@@ -258,7 +258,7 @@ class _Tries:
         That is the mean's projection on the directions, whose error the scores can measure.
         """
         projection = self._centre + shift
-        along = shifted.astype(np.float64) @ projection
+        along = (shifted * projection).sum(axis=1)
         return np.asarray(np.square(sizes[:, 0]) - 2 * along - projection @ projection)
 
     @property

@@ -1,0 +1,51 @@
+"""A large job's pass has one-byte scores. It keeps every bound, and loses next to nothing."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+
+from farspan.algorithm.privacy import bounded
+from farspan.specs import Allowance, Weighting
+from tests.privacy.test_price import generated
+from tests.privacy.test_release import ITEMS, ROWS, Run, assert_contained, with_row
+
+CROWDED = generated(6000, ITEMS, 30, sites=3)
+JOBS = {
+    "log1p": (CROWDED, {"weighting": Weighting(values="log1p")}),
+    "idf and a norm": (CROWDED, {"weighting": Weighting(idf=True, row_norm="l2")}),
+    "thin": (generated(6000, ITEMS, 3, sites=3), {}),
+    "epsilon": (generated(3000, ITEMS, 150, sites=3), {"allowance": Allowance(30, 45, 3, 4.5)}),
+}
+
+
+@pytest.fixture(autouse=True)
+def every_job_is_large(monkeypatch):
+    monkeypatch.setattr(bounded, "_MOST_FINE", 0)
+
+
+@cache
+def first_run(job):
+    return Run(*JOBS[job])
+
+
+def first_pass(run):
+    own = (each for each in run.sums["site00"] if each[0] in ("masked", "residual"))
+    _, sums, parts = next(own)
+    return np.vstack(parts) * sums.unit
+
+
+@pytest.mark.parametrize("job", JOBS)
+def test_a_row_can_fill_its_bounds_and_no_more(job):
+    (sites, options), first, found = JOBS[job], first_run(job), []
+    for row in "a huge value", "a huge row", "a first fraction":
+        found += assert_contained(first, Run(with_row(sites, ROWS[row]), options, first))
+    assert max(max(moved) for kind, *moved in found if kind == "masked") > 0.9
+
+
+@pytest.mark.parametrize("job", JOBS)
+def test_its_sum_is_close_to_that_of_two_bytes(job, monkeypatch):
+    coarse = first_pass(first_run(job))
+    monkeypatch.undo()
+    fine = first_pass(Run(*JOBS[job]))
+    assert 0 < np.linalg.norm(coarse - fine) < 0.005 * np.linalg.norm(fine)
