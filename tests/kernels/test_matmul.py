@@ -18,16 +18,17 @@ from farspan.kernels.short_matmul import add_short_product
         (9, 8200, 70),
     ],
 )
-def test_products_are_exact_on_integers_and_stay_inside_their_output(shape):
-    rows, depth, columns = shape
+@pytest.mark.parametrize("dtype, most", [("f4", 9), ("f8", 2**18)])
+def test_products_are_exact_on_integers_and_stay_inside_their_output(shape, dtype, most):
+    rows, _, columns = shape
     rng = np.random.default_rng(0)
-    a, b = (rng.integers(-9, 9, size).astype("f4") for size in ((rows, depth), (depth, columns)))
-    room = np.ones((rows + 2, columns), "f4")
+    a, b = (rng.integers(-most, most, size).astype(dtype) for size in (shape[:2], shape[1:]))
+    room = np.ones((rows + 2, columns), dtype)
     add_product(room[1:-1], a, b)
-    add_inner((room := room.astype("f8"))[1:-1], a.T.copy(), b)
+    add_inner((room := room.astype("f8"))[1:-1], a.T.copy(), b, dtype == "f8")
     assert np.array_equal(room[1:-1], 1 + 2 * a @ b) and (room[[0, -1]] == 1).all()
     gram = np.zeros((columns, columns))
-    add_inner(gram, b, b)
+    add_inner(gram, b, b, dtype == "f8")
     assert np.array_equal(np.tril(gram), np.tril(b.T @ b))
 
 

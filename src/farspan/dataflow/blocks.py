@@ -15,7 +15,7 @@ from farspan.arrays import Array
 from farspan.dataflow.parts import Parts
 from farspan.dataflow.site import Arrays, Site
 from farspan.kernels.jit import small_zeros
-from farspan.kernels.matmul import CHUNK_ROWS, add_inner, add_product
+from farspan.kernels.matmul import add_inner, add_product
 from farspan.kernels.short_matmul import MOST_TERMS, add_short_product
 
 Deferred = Callable[[], Array]
@@ -86,7 +86,9 @@ def combine(parts: Sequence[Deferred], mix: Array, arithmetic: Arithmetic = "pla
         a = part().astype(np.float64, copy=False) if arithmetic == "float64" else part()
         own, done, blank = mix[done : done + a.shape[1]], done + a.shape[1], total is None
         total = np.empty((len(a), mix.shape[1]), a.dtype) if total is None else total
-        if not a.dtype == total.dtype == np.float32:
+        if total.dtype == np.float64:
+            add_product(total, a, own, blank)
+        elif not a.dtype == total.dtype == np.float32:
             np.add(0 if blank else total, a @ own, out=total)
         elif arithmetic == "int16" and min(own.shape) >= _SHORT_FROM and len(own) <= MOST_TERMS:
             add_short_product(total, a, own, blank)
@@ -97,23 +99,14 @@ def combine(parts: Sequence[Deferred], mix: Array, arithmetic: Arithmetic = "pla
 
 
 def inner(a: Array, b: Array, precise: bool = False) -> Array:
-    """a' b, in float64. `precise` also does the products in float64.
-
-    If `b` is `a`, only the lower triangle is sure to be filled.
-    """
+    """a' b, in float64. `precise` also does the products in float64."""
     product = np.zeros((a.shape[1], b.shape[1]))
     _add_inner(product, a, b, precise)
-    return product
+    return np.where(np.tri(len(product), dtype=bool), product, product.T) if b is a else product
 
 
 def _add_inner(total: Array, a: Array, b: Array, precise: bool) -> None:
-    if not precise and a.dtype == b.dtype == np.float32:
-        add_inner(total, a, b)
-        return
-    for start in range(0, len(a), CHUNK_ROWS):
-        left = a[start : start + CHUNK_ROWS].astype(np.float64, copy=False)
-        right = left if b is a else b[start : start + CHUNK_ROWS].astype(np.float64, copy=False)
-        total += left.T @ right
+    add_inner(total, a, b, precise or not a.dtype == b.dtype == np.float32)
 
 
 def gram_rows(old: Sequence[Deferred], new: Sequence[Deferred], precise: bool) -> Array:

@@ -66,11 +66,11 @@ def compile_short_product() -> None:
     short_matmul.add_short_product(np.zeros((1, 1), np.float32), np.ones((1, 1)), np.ones((1, 1)))
 
 
-def _matmul() -> None:
-    matmul.add_product(np.zeros((1, 1), np.float32), np.ones((1, 1)), np.ones((1, 1)))
+def _matmul(dtype: str) -> None:
+    matmul.add_product(np.zeros((1, 1), dtype), np.ones((1, 1)), np.ones((1, 1)))
 
 
-_DENSE = compile_short_product, _matmul
+_DENSE = compile_short_product, partial(_matmul, "float32"), partial(_matmul, "float64")
 
 
 def _tiles(crowded: bool, value: float) -> products.Tiles:
