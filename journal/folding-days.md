@@ -72,6 +72,7 @@ A night need not fold at all if it can patch [a kept copy](lasting-tiles.md). `r
 
 With one day in and one out, the benchmark's change costs 0.4 ns for each entry held at 80,000 entries a row, and 1.5 to 3.0 at 2,000, in shards of 5M entries.
 Summing is 0.2 ns of the latter. The rest is calls for each shard and arrays for each row. Finding all days' full loads in one pass, and matching rows by binary search, took such a shard from 9.1 to 9.8 ms down to 6.7 to 8.4.
+Choosing a shard's files among 33,000 took 8 to 12 ms of the event loop, five times for each change. Testing the slots first brought that to 1.3 to 1.7.
 
 ## The stored size is unchanged
 

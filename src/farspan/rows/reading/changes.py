@@ -22,7 +22,7 @@ from farspan.rows.batch import COLUMN_LIMIT
 from farspan.rows.catalogue import Catalogues
 from farspan.rows.reading import waiting
 from farspan.rows.reading.keyed import erased_after
-from farspan.rows.reading.shards import Shards
+from farspan.rows.reading.shards import Shards, slots_of
 from farspan.rows.segments.records import Offsets
 from farspan.rows.segments.unpacking import FLOATS, NARROWEST
 from farspan.rows.segments.versions import ROW, Hashes, Mask, Versions, among, combined
@@ -40,7 +40,7 @@ class Held(NamedTuple):
     day_counts: NDArray[np.int16]  # the row is gone when its last day is
     counts: Mask  # its values are sums of counts, so none has been rounded
     waits: Mask  # it may have entries that only a wider cut takes in
-    days: Offsets  # the ordinals of those that the cut has files of
+    days: Offsets  # the ordinals of those that the shard has files of
     salt: Hashes  # of the fingerprints
     recut_us: Offsets  # the ledger's
 
@@ -64,7 +64,9 @@ class Changes:
         self._store, self._shards, self._catalogues = store, shards, catalogues
 
     async def folded(self, cut: Cut, index: int, count: int) -> tuple[RowShard, Held]:
-        basis = self._basis(cut, np.array([secrets.randbits(64)], np.uint64))
+        basis = self._basis(
+            cut, slots_of(index, count), np.array([secrets.randbits(64)], np.uint64)
+        )
         parts = await self._shards.versions(cut, index, count)
         rows, fingerprints = await self._shards.run(_listed, parts, basis[1])
         shard, waits = await self._summed(cut, parts, NARROWEST)
@@ -74,7 +76,8 @@ class Changes:
     async def change(self, old: Cut, held: Held, new: Cut, index: int, count: int) -> Change | None:
         state, run = self._store.state, self._shards.run
         state.check_readable(new)
-        ledger, basis = state.ledger(new.dataset), self._basis(new, held.salt)
+        ledger = state.ledger(new.dataset)
+        basis = self._basis(new, slots_of(index, count), held.salt)
         if not _follows(new, old, held, ledger):
             return None
         were_erased = erased_after(ledger, old.cutoff_us)
@@ -102,9 +105,11 @@ class Changes:
         held = Held(delta.key_hashes, plan.fingerprints, plan.days, plan.counts, waits, *basis)
         return Change(held, plan.sources, delta)
 
-    def _basis(self, cut: Cut, salt: Hashes) -> tuple[Offsets, Hashes, Offsets]:
+    def _basis(
+        self, cut: Cut, slots: tuple[int, int], salt: Hashes
+    ) -> tuple[Offsets, Hashes, Offsets]:
         ledger = self._store.state.ledger(cut.dataset)
-        days = sorted(_ordinals(retention.segments_of(ledger, cut)))
+        days = sorted(_ordinals(retention.segments_of(ledger, cut, *slots)))
         return np.array(days, np.int64), salt, np.array([ledger.recut_us])
 
     async def _summed(
@@ -145,19 +150,18 @@ class _Days(NamedTuple):
         loaded = {day for day, own in writers if own.last_us > old.cutoff_us}
         return cls(old, new, bool(ledger.dataset.window_days), set(held.days.tolist()), loaded)
 
-    def came(self, state: State) -> dict[str, Segment]:
+    def came(self, state: State, *slots: int) -> dict[str, Segment]:
         state.check_readable(self.new)
-        files = _of_days(
-            retention.segments_of(state.ledger(self.new.dataset), self.new), self.loaded
-        )
+        files = retention.segments_of(state.ledger(self.new.dataset), self.new, *slots)
+        files = _of_days(files, self.loaded)
         if self.windowed or not self.loaded:
             return files
         self._check_history(state)
         return {file: part for file, part in files.items() if part.last_us > self.old.cutoff_us}
 
-    def went(self, state: State) -> dict[str, Segment]:
+    def went(self, state: State, *slots: int) -> dict[str, Segment]:
         state.check_readable(self.new)
-        files = retention.segments_of(state.ledger(self.old.dataset), self.old)
+        files = retention.segments_of(state.ledger(self.old.dataset), self.old, *slots)
         if not self.held <= _ordinals(files):
             raise _Unknown
         if self.held & self.loaded:

@@ -27,8 +27,8 @@ PARTS_IN_MEMORY_BUDGET = 16
 READ_ATTEMPTS = 8  # each after compaction or repair has moved files under the reader
 
 Result = TypeVar("Result")
-Select = Callable[[State], dict[str, Segment]]
-"""Chooses the files to read, anew for each attempt, or raises if they no longer serve."""
+Select = Callable[[State, int, int], dict[str, Segment]]
+"""Chooses the files for a range of slots, anew at each attempt, or raises if none will do."""
 
 
 class OnThread(Protocol):
@@ -66,7 +66,7 @@ class Shards:
         store, (start, stop) = self._store, slots_of(index, count)
         if cut not in store.state.pins.values():
             await store.host.log.sync()
-        files = overlapping((select or partial(_files_of, cut))(store.state), start, stop)
+        files = (select or partial(_files_of, cut))(store.state, start, stop)
         size_bytes = stored_bytes(store.state, files, start, stop)
         without = store.state.ledger(cut.dataset).quarantined(cut.cutoff_us)
         slots = None
@@ -153,7 +153,7 @@ class Shards:
     ) -> Result:
         store, attempts = self._store, READ_ATTEMPTS
         while True:
-            files = overlapping((select or partial(_files_of, cut))(store.state), start, stop)
+            files = (select or partial(_files_of, cut))(store.state, start, stop)
             ledger = store.state.ledger(cut.dataset)
             full_loads = [load for load in ledger.full_loads if load.time_us <= cut.cutoff_us]
             retired = retention.retired_by(ledger, cut.cutoff_us)
@@ -167,9 +167,9 @@ class Shards:
                     raise
 
 
-def _files_of(cut: Cut, state: State) -> dict[str, Segment]:
+def _files_of(cut: Cut, state: State, start: int, stop: int) -> dict[str, Segment]:
     state.check_readable(cut)
-    return retention.segments_of(state.ledger(cut.dataset), cut)
+    return retention.segments_of(state.ledger(cut.dataset), cut, start, stop)
 
 
 def slots_of(index: int, count: int) -> tuple[int, int]:

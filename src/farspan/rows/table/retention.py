@@ -4,8 +4,8 @@ from collections import defaultdict
 from collections.abc import Iterable
 from datetime import date
 
-from farspan.rows.api import Receipt
-from farspan.rows.state import FOREVER_US, Ledger, Retirement, Segment, State
+from farspan.rows.api import BUCKETS, Receipt
+from farspan.rows.state import BUCKET_SLOTS, FOREVER_US, Ledger, Retirement, Segment, State
 from farspan.specs import Cut
 
 Period = tuple[int, int]  # the stamps from the first to the last
@@ -39,12 +39,15 @@ def unread(state: State, ledger: Ledger) -> list[Retirement]:
     ]
 
 
-def segments_of(ledger: Ledger, cut: Cut) -> dict[str, Segment]:
-    """The segments that may have versions in a cut, by file."""
+def segments_of(
+    ledger: Ledger, cut: Cut, start: int = 0, stop: int = BUCKETS * BUCKET_SLOTS
+) -> dict[str, Segment]:
+    """The segments that may have versions in a cut, within a range of slots, by file."""
     starts, first_day = starts_us(ledger.full_loads, cut.cutoff_us), cut.first_day or date.min
     segments = {
         file: part
         for file, part in ledger.segments.items()
+        if part.start < stop and start < part.stop  # `overlaps`, without a call for each file
         if (part.day or first_day) >= first_day and part.has_stamps(starts[part.day], cut.cutoff_us)
     }
     return _without(segments, retired_by(ledger, cut.cutoff_us))
