@@ -80,8 +80,8 @@ def test_counts_are_tallied_exactly_however_large_and_alike(scaled):
     x = rng.integers(1, 2 ** rng.integers(1, 17, 60), (5000, 60)) * (rng.random((5000, 60)) < 0.5)
     x[:, :3], x[7, 1], x[:, 2] = 65_535, 65_534, 0
     factors, rows = 2.0 ** -rng.integers(1 + scaled, size=5000), sp.csr_array(x)
-    (piece,) = products.pieces(products.lay_out(rows.indptr, rows.indices, rows.data, 60, WIDTH))
-    add_words(piece, unit, factors if scaled else None, sums := np.zeros((60, 4), np.int64))
+    tiles = products.lay_out(rows.indptr, rows.indices, rows.data, 60, WIDTH)
+    add_words(tiles, unit, factors if scaled else None, sums := np.zeros((60, 4), np.int64))
     for column, *found in zip(x.T * factors, *moments.tally_of_words(sums, unit), strict=True):
         own = [Fraction(value) for value in column if value]
         spread = sum(value**2 for value in own) - sum(own) ** 2 / max(len(own), 1)

@@ -16,8 +16,9 @@ from farspan.arrays import Array
 from farspan.dataflow.parts import Parts
 from farspan.dataflow.site import Arrays, Site, Take, nothing, whole
 from farspan.kernels import products
-from farspan.kernels.patch import PIECE_ENTRIES
 from farspan.kernels.tally import add_sizes
+
+_PIECE_ENTRIES = 2**19  # with fewer, threads would wait for the interpreter
 
 Entries = tuple[Array, Array, Array]
 """The indptr, indices and values of CSR rows."""
@@ -139,7 +140,7 @@ class Matrix:
 
     def pieces(self, raw: Arrays) -> Iterator[products.Piece]:
         """Those of f(V), from tiles of V."""
-        for span in products.spans(raw, PIECE_ENTRIES):
+        for span in products.spans(raw, _PIECE_ENTRIES):
             piece = products.piece(raw, span)
             if len(piece.table):
                 yield piece._replace(table=self._table(piece.table))

@@ -68,15 +68,11 @@ class Tallies:
     async def _own_words(self, band: int) -> Arrays:
         site, matrix, span = self._site, self._matrix, self._layout.band(band)
 
-        def add(tiles: Arrays, factors: Array | None, sums: Array) -> None:
-            for piece in matrix.pieces(tiles):
-                add_words(piece, self._unit, factors, sums[piece.first :][: piece.columns])
-
         async def of_some(first: int) -> Array:
             sums = np.zeros((span.stop - span.start, 4), np.int64)
             for shard in matrix.raw.units[first::groups]:
-                tiles = await matrix.raw.here(shard, partial(products.some_columns, span))
-                await site.compute(add, tiles, await matrix.r(shard), sums)
+                tiles = await matrix.tiles.here(shard, partial(products.some_columns, span))
+                await site.compute(add_words, tiles, self._unit, await matrix.r(shard), sums)
             return sums
 
         groups = max(1, min(len(matrix.raw.units), -(-2 * site.tasks // self._layout.bands)))

@@ -76,23 +76,24 @@ def slabs_of(count: int) -> int:
 def lay_out(shape: Sequence[int], indptr: Array, indices: Array, coded: Coded) -> Crowded:
     """Well-formed CSR rows, in tiles of that `Crowded.shape`."""
     (rows, columns, _, width), values = shape, frozen(coded.codes)
-    tiles = np.zeros((-(-columns // width), slabs_of(rows), INDEX_FIELDS), np.int64)
     size = values.itemsize if len(values) else 0
     tops = indptr[np.r_[0:rows:SLAB, rows]]
     most = min(int(np.diff(tops).max(initial=0)), SLAB * width) + OVERRUN
-    of_a_slab = rows * (3 + width // 2048) + slabs_of(rows) * 2 * _SLACK_BYTES
-    data = np.empty(len(indices) * (5 + 4 * size) // 4 + len(tiles) * of_a_slab, np.uint8)
-    scratch = (
-        np.empty(most, np.int32),
-        np.empty(most * size, np.uint8),
-        np.empty(most + (SLAB * width >> 8) + OVERRUN, np.uint8),
-        np.empty(SLAB, np.uint16),
-    )
+    tiles, data, marks = room(rows, columns, width, len(indices), most, size)
+    scratch = np.empty(most, np.int32), np.empty(most * size, np.uint8), marks, np.empty(SLAB, "u2")
     csr = indptr, indptr[:-1].copy(), indices, values.view(np.uint8), size
     end = _encode(*csr, width.bit_length() - 1, *scratch, tiles, data)
     assert end <= len(data)
     data.resize(end, refcheck=False)
     return Crowded(np.array(shape, np.int64), coded.table, tiles, data)
+
+
+def room(rows: int, columns: int, width: int, entries: int, most: int, size: int) -> list[Array]:
+    """An index, data and marks for `write_tile`, of whose tiles none has over `most` entries."""
+    of_a_slab = rows * (3 + width // 2048) + slabs_of(rows) * 2 * _SLACK_BYTES
+    tiles = np.zeros((-(-columns // width), slabs_of(rows), INDEX_FIELDS), np.int64)
+    data = np.empty(entries * (5 + 4 * size) // 4 + len(tiles) * of_a_slab, np.uint8)
+    return [tiles, data, np.empty(most + (SLAB * width >> 8) + OVERRUN, np.uint8)]
 
 
 def part_of(shard: Sequence[Sliceable], span: slice) -> Crowded:
@@ -204,6 +205,44 @@ def _write_codes(codes: Array, tile: Array, values: Array, flags: Array) -> None
             word, to = word & word - 1, to + 1
 
 
+@inlined
+def write_tile(
+    places: Array,
+    count: int,
+    own_values: Array,
+    size: int,
+    lengths: Array,
+    marks: Array,
+    tile: Array,
+    data: Array,
+    end: int,
+) -> int:
+    """From so many places, their values of `size` bytes, and the rows' lengths. Returns its end."""
+    rows, codes = len(lengths), array_at(own_values.ctypes.data, lengths)
+    tile[START], tile[ENTRIES] = end, count
+    if size == 2:
+        _measure_codes(codes, count, tile)
+    elif size:
+        tile[OTHERS], tile[VALUE_BYTES] = count, size
+    first = np.int64(data.ctypes.data)
+    stored, own_lengths, lows, flags, highs = sections(tile, first, rows)
+    unary = count + (places[count - 1] >> 8) if count else 0
+    tile[STOP] = end = highs - first + (unary >> 3) + _SLACK_BYTES & -8
+    _fill(array_at(stored, data), end - tile[START], 0)
+    _copy(lengths, 0, array_at(own_lengths, lengths), 0, rows)
+    _copy(places, 0, array_at(lows, data), 0, count)
+    if size > 2:
+        _copy(own_values, 0, array_at(stored, data), 0, count * size)
+    elif tile[OTHERS]:
+        _write_codes(codes, tile, array_at(stored, data), array_at(flags, data))
+    _fill(marks, unary + 64, 0)
+    for at in range(count):
+        marks[np.uint64(at + (places[at] >> 8))] = 1
+    for at in range(0, unary, 64):
+        put_word(array_at(highs, data), at >> 3, bits_unlike(load_lanes(marks, at, 64), 0))
+    return int(end)
+
+
 @kernel
 def _encode(
     indptr: Array,
@@ -220,7 +259,7 @@ def _encode(
     data: Array,
 ) -> int:
     """Gather each tile's places and values, of `size` bytes, and write it. Returns the end."""
-    end, codes = 0, array_at(own_values.ctypes.data, lengths)
+    end = 0
     for across in range(tiles.shape[0]):
         for down in range(tiles.shape[1]):
             tile, top, count = tiles[across, down], down * SLAB, 0
@@ -245,28 +284,9 @@ def _encode(
                         entry, count = entry + LANES, count + LANES
                 entry, count = entry + taken, count + taken
                 cursors[np.uint64(top + row)], lengths[row] = entry, entry - start
-
-            tile[START], tile[ENTRIES] = end, count
-            if size == 2:
-                _measure_codes(codes, count, tile)
-            elif size:
-                tile[OTHERS], tile[VALUE_BYTES] = count, size
-            first = np.int64(data.ctypes.data)
-            stored, own_lengths, lows, flags, highs = sections(tile, first, rows)
-            unary = count + (places[count - 1] >> 8) if count else 0
-            tile[STOP] = end = highs - first + (unary >> 3) + _SLACK_BYTES & -8
-            _fill(array_at(stored, data), end - tile[START], 0)
-            _copy(lengths, 0, array_at(own_lengths, lengths), 0, rows)
-            _copy(places, 0, array_at(lows, data), 0, count)
-            if size > 2:
-                _copy(own_values, 0, array_at(stored, data), 0, count * size)
-            elif tile[OTHERS]:
-                _write_codes(codes, tile, array_at(stored, data), array_at(flags, data))
-            _fill(marks, unary + 64, 0)
-            for at in range(count):
-                marks[np.uint64(at + (places[at] >> 8))] = 1
-            for at in range(0, unary, 64):
-                put_word(array_at(highs, data), at >> 3, bits_unlike(load_lanes(marks, at, 64), 0))
+            end = write_tile(
+                places, count, own_values, size, lengths[:rows], marks, tile, data, end
+            )
     return end
 
 
@@ -279,7 +299,7 @@ def flags_from(tile: Array, flags: int, first: int) -> int:
 
 
 @inlined
-def _read_codes(tile: Array, values: int, flags: int, codes: Array) -> None:
+def read_codes(tile: Array, values: int, flags: int, codes: Array) -> None:
     """Those of all entries."""
     count, wide, taken = tile[ENTRIES], tile[VALUE_BYTES], 0
     _fill(codes, count, USUAL)
@@ -320,7 +340,7 @@ def _decode(
             stored, lengths, lows, flags, highs = sections(tile, data, rows)
             read_places(lows, highs, tile[ENTRIES], places[count:])
             if size == 1:
-                _read_codes(tile, stored, flags, own_values[count:])
+                read_codes(tile, stored, flags, own_values[count:])
             else:
                 _copy(array_at(stored, UINT16), 0, own_values, count * size, tile[ENTRIES] * size)
             cursors[across, 0], cursors[across, 1] = count, lengths

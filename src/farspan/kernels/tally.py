@@ -4,9 +4,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from farspan.kernels.jit import Array, check_output, element, frozen, kernel
-from farspan.kernels.products import Piece
-from farspan.kernels.vectors import append, load_lanes, prefetch, store
+from farspan.kernels import runs
+from farspan.kernels.jit import Array, address, check_output, element, frozen, inlined, kernel
+from farspan.kernels.narrow import SLAB
+from farspan.kernels.products import Piece, Tiles
+from farspan.kernels.runs import ENTRIES, OTHERS, OVERRUN, SLAB_BITS, VALUE_BYTES
+from farspan.kernels.values import USUAL
+from farspan.kernels.vectors import append, prefetch
 
 CARRY = 256
 WORD_BITS = 32
@@ -84,31 +88,22 @@ def add_sizes(piece: Piece, item_factors: Array, squares: Array, peaks: Array) -
     _add_sizes(*map(frozen, piece[2:]), factors, squares, peaks)
 
 
-def add_words(piece: Piece, unit: float, row_factors: Array | None, sums: Array) -> None:
-    """Add a piece of counts to its columns' int64 sums (columns, 4), exactly.
+def add_words(tiles: Tiles, unit: float, row_factors: Array | None, sums: Array) -> None:
+    """Add a shard with a table to its columns' int64 sums (columns, 4), exactly.
 
     A term is a value times any factor of its row, in whole units that fit a word.
     The sums are the number of
     terms, their total, and the totals of their squares' high and low words.
     """
-    check_output("sums", sums, (piece.columns, 4), np.dtype(np.int64))
-    csr, words = tuple(map(frozen, piece[2:5])), sums.reshape(-1).view(np.uint64)
-    if row_factors is None:
-        table, codes = np.zeros(4 * len(piece.table), np.uint64), np.arange(len(piece.table))
-        each = frozen(np.array([0, len(codes)])), frozen(codes, np.int32), frozen(codes, np.uint16)
-        _add_words(*each, frozen(piece.table), np.array([1 / unit]), table)
-        _add_from_table(*csr[1:], table, words)
-    elif len(row_factors) == len(piece.indptr) - 1:
-        _add_words(*csr, frozen(piece.table), row_factors / unit, words)
-    else:
-        raise ValueError(f"{len(row_factors)} factors came with {len(piece.indptr) - 1} rows")
-
-
-@kernel
-def _add_from_table(items: Array, codes: Array, table: Array, sums: Array) -> None:
-    for entry, item in enumerate(items):
-        at, own = 4 * np.int64(item), load_lanes(table, 4 * np.int64(element(codes, entry)), 4)
-        store(sums, at, load_lanes(sums, at, 4) + own)
+    (rows, columns, _, width), table, index, data = map(frozen, tiles)
+    assert len(table) and width == SLAB
+    check_output("sums", sums, (columns, 4), np.dtype(np.int64))
+    if row_factors is not None and len(row_factors) != rows:
+        raise ValueError(f"{len(row_factors)} factors came with {rows} rows")
+    factors = (np.ones(rows) if row_factors is None else row_factors) / unit
+    places = np.empty((2, index[..., ENTRIES].max() + OVERRUN), np.int32)
+    counts = np.empty(SLAB if row_factors is None else 0, np.uint32)
+    _add_words(index, address(data), table, factors, places, counts, sums.view(np.uint64))
 
 
 @kernel
@@ -132,18 +127,42 @@ def _add_sizes(
         squares[row], peaks[row] = square, peak
 
 
+@inlined
+def _add_term(value: float, times: np.uint64, sums: Array, column: int) -> None:
+    term, own = np.uint64(np.int64(value + 0.5)), np.uint64(column)
+    sums[own, 0] += times
+    sums[own, 1] += times * term
+    sums[own, 2] += times * (term * term >> np.uint64(WORD_BITS))
+    sums[own, 3] += times * np.uint32(term * term)
+
+
 @kernel
 def _add_words(
-    indptr: Array, items: Array, codes: Array, table: Array, factors: Array, sums: Array
+    tiles: Array, data: int, table: Array, factors: Array, places: Array, counts: Array, sums: Array
 ) -> None:
-    for row, factor in enumerate(factors):
-        for entry in range(indptr[row], indptr[row + 1]):
-            term = np.uint64(np.int64(element(table, element(codes, entry)) * factor + 0.5))
-            square, at = term * term, 4 * np.int64(element(items, entry))
-            sums[np.uint64(at)] += np.uint64(1)
-            sums[np.uint64(at + 1)] += term
-            sums[np.uint64(at + 2)] += square >> np.uint64(WORD_BITS)
-            sums[np.uint64(at + 3)] += np.uint32(square)
+    """If all factors are alike, the usual entries are only counted, in `counts`."""
+    usual, others, once = places[0], places[1], np.uint64(1)
+    for across in range(len(tiles)):
+        own, counts[:] = sums[across * SLAB : (across + 1) * SLAB], 0
+        for down, tile in enumerate(tiles[across]):
+            rows = factors[down * SLAB : (down + 1) * SLAB]
+            values, _, lows, flags, highs = runs.sections(tile, data, len(rows))
+            count = tile[ENTRIES] - tile[OTHERS]
+            runs.read_places(lows, highs, tile[ENTRIES], usual if count else others)
+            if count and tile[OTHERS]:
+                runs.take_others(flags, tile[ENTRIES], usual, others)
+            for at, place in enumerate(others[: tile[OTHERS]]):
+                value = element(table, runs.code_at(values, tile[VALUE_BYTES], at))
+                _add_term(value * element(rows, place >> SLAB_BITS), once, own, place & SLAB - 1)
+            if len(counts):
+                for at in range(count):
+                    counts[np.uint64(usual[at] & SLAB - 1)] += 1
+            else:
+                for place in usual[:count]:
+                    value = table[USUAL] * element(rows, place >> SLAB_BITS)
+                    _add_term(value, once, own, place & SLAB - 1)
+        for column in range(min(len(counts), len(own))):
+            _add_term(table[USUAL] * factors[0], np.uint64(counts[column]), own, column)
 
 
 def _check(indices: Array, values: Array, columns: int) -> None:

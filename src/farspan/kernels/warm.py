@@ -88,9 +88,8 @@ def _lay_out(crowded: bool, value: float) -> None:
             piece if len(piece.table) else piece._replace(codes=piece.codes.astype("f8")),
         ):
             tally.add_sizes(own, np.empty(0), *np.zeros((2, _SIDE)))
-        if len(piece.table):
-            tally.add_words(piece, 1.0, None, np.zeros((_SIDE, 4), np.int64))
     if products.is_counts(tiles):
+        tally.add_words(tiles, 1.0, None, np.zeros((_SIDE, 4), np.int64))
         patch.patched(tiles, np.arange(_SIDE), products.entries(tiles), _SIDE, _SIDE)
     rows.Renumbering(np.arange(1), _SIDE).rows(*products.entries(tiles))
 
