@@ -160,6 +160,13 @@ def test_a_strip_has_the_same_loadings_among_any_others(width, fill, kind):
             assert all(map(np.array_equal, *parts))
 
 
+@pytest.mark.parametrize("dtype", [np.int8, np.int16])
+def test_tiles_that_are_nearly_full(dtype):
+    rng = np.random.default_rng(0)
+    fills = np.r_[np.ones(20), 0, np.full(20, 0.5)]
+    check_products(rng, [shard(rng, 600, fills, kind) for kind in KINDS], 64, 43, dtype)
+
+
 def test_tall_thin_shards_with_popular_items():
     rng = np.random.default_rng(0)
     fills = np.r_[np.full(64, 0.006), np.zeros(192)]
@@ -213,7 +220,8 @@ def test_exact_loadings_round_only_each_weight(m):
     rng, columns = np.random.default_rng(m), 4500
     zipf = np.minimum(1, 3 / rng.permutation(np.arange(1, columns + 1)))
     grid, pairs, expected = rng.uniform(0.5, 2, columns), [], 0
-    for kind, fills, rows in itertools.product(KINDS, (zipf / 9, zipf * 9), (700, 4200)):
+    crowded = np.where(np.arange(columns) < 4096, zipf * 9, 0.2)
+    for kind, fills, rows in itertools.product(KINDS, (zipf / 9, crowded), (700, 4200)):
         x = shard(rng, rows, fills, kind)
         z = Narrow(
             rng.integers(-128, 128, (rows, m), np.int8), np.float32(rng.lognormal(8, 2, rows))

@@ -71,6 +71,8 @@ from farspan.kernels.vectors import (
 
 PANEL_BYTES = 128
 SHARING_ROWS = 2 * SLAB  # of scores, for each copy of a panel
+_LONG_RUN = 256  # entries; from there on, columns of equal length would be written to one cache set
+_GAP = LINE_BYTES // 4  # words between their runs, which prevent that
 _HUGE_PAGE_BYTES = 2 << 20
 _MASKS = np.array([0, 0xFF, 0xFFFF, 0xFFFFFF, -1], np.int32)  # of so many bytes
 _thread = threading.local()
@@ -192,8 +194,10 @@ class _Product:
         """Add the products of these tiles of every line."""
         if not hasattr(_thread, "panel"):
             # Inside one huge page, a panel needs one TLB entry and spreads evenly over the cache.
+            # The page also covers any source that a word past a run's end may seem to name.
             _thread.panel = aligned(_HUGE_PAGE_BYTES, np.uint8, _HUGE_PAGE_BYTES)
-        words = aligned(self._entries * inverse.itemsize // 2, np.int32)
+        gaps = self._entries // _LONG_RUN * 2 * _GAP
+        words = aligned(self._entries * inverse.itemsize // 2 + gaps, np.int32)
         bounds, count = np.empty((self._lines, 2, BOUNDS), np.int32), (self._lines, 2)
         out = words, words.view(inverse.dtype), bounds, np.empty(count, np.int64), np.empty(count)
         scratch = np.empty(SLAB, np.int32), np.empty(self._places, np.int32), out
@@ -247,10 +251,11 @@ def _kernel(lanes: int, summing: Summing) -> Compiled:
         for step in range((stop_tile - first_tile) * (len(groups) - 1)):
             across, number = first_tile + step // (len(groups) - 1), step % (len(groups) - 1)
             group = table[groups[number] : groups[number + 1]]
+            gap = _GAP if turned and group[0, _ROOM] >= _LONG_RUN * len(inverse) else 0
             top, end, weighed = 0 if turned else across * SLAB, 0, (1.0, np.inf, False)
             for own, line in enumerate(group):
                 tile = array_at(line[_TILES] + across * line[_TILE_STRIDE], INT64)
-                shape = line[_ROWS], len(inverse) if turned else line[_ROWS], line[_WIDTH_BITS]
+                shape = line[_ROWS], len(inverse) if turned else line[_ROWS], line[_WIDTH_BITS], gap
                 values, data = array_at(line[_TABLE], FLOAT64), line[_DATA]
                 sources, limit = min(SLAB, line[_SOURCES] - top), line[_WEIGHT_LIMIT]
                 scale = array_at(line[_SCALE] + 4 * top, words.view(np.float32))[:sources]
@@ -297,7 +302,7 @@ def _kernel(lanes: int, summing: Summing) -> Compiled:
                         if not (apart or exact or turned):
                             total = load_lanes(reals, at, lanes)
                         for part in range(2 if apart else 1):
-                            entry = np.int64(element(bounds[part], target))
+                            entry = element(bounds[part], target) + gap
                             stop = np.int64(element(bounds[part], target + 1))
                             if entry == stop:
                                 continue

@@ -91,9 +91,9 @@ def _list(
         both, stored, end = split_places(tile, data, rows, places), sections(tile, data, rows)[0], 0
         for part in range(2):
             own, bounds = both[part], all_bounds[across, part]
-            place_runs(own, bits, turned, bounds, end, 1)
+            place_runs(own, bits, turned, bounds, end, 1, 0)
             for at, place in enumerate(own):
-                source, to = claim(place, bits, turned, end + at, 1, bounds)
+                source, to = claim(place, bits, turned, end + at, 1, bounds, sources)
                 sources[starts[across, 0] + to] = source
                 other = (starts[across, 1] + to - end) * size
                 if part and size == 1:

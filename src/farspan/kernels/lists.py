@@ -35,6 +35,7 @@ from farspan.kernels.vectors import (
     item_bytes,
     load_first_lanes,
     load_lanes,
+    prefetch,
     store,
 )
 
@@ -43,6 +44,8 @@ SOURCE_STEP = 16  # so that an address needs no shift
 PAIR_ENTRIES = 512  # whose sum fits int32, with any int16 weights
 BOUNDS = SLAB + 16  # for each list; a target's run lies between its bound and the next
 
+Shape = tuple[int, int, int, int]
+"""A tile's rows, its targets, the bits of its width, and the unused words before each run."""
 Lists = tuple[Array, Array, Array, Array, Array]
 """All lists' words, the same as floats, and the bounds, kinds and units of one tile's two lists."""
 
@@ -84,11 +87,11 @@ def _count_columns(places: Array, bits: int, bounds: Array) -> None:
 
 
 @inlined
-def _open_runs(bounds: Array, start: int, step: int) -> None:
+def _open_runs(bounds: Array, start: int, step: int, gap: int) -> None:
     """Replace each count by its run's start. Filling the run moves that on to its end."""
     bounds[0] = start
     for target in range(1, len(bounds)):
-        bounds[target], start = start, start + step * bounds[target]
+        bounds[target], start = start + gap, start + gap + step * bounds[target]
 
 
 @inlined
@@ -110,13 +113,13 @@ def bound_rows(tile: Array, data: int, rows: int, ranks: Array, bounds: Array) -
 
 @inlined
 def place_runs(
-    places: Array, bits: int, turned: bool, bounds: Array, start: int, step: int
+    places: Array, bits: int, turned: bool, bounds: Array, start: int, step: int, gap: int
 ) -> None:
     """Ready the bounds of a list for `claim`. Unless it is turned, they are from `bound_rows`."""
     if turned:
         bounds[:] = 0
         _count_columns(places, bits, bounds)
-        _open_runs(bounds, start, step)
+        _open_runs(bounds, start, step, gap)
     else:
         for target in range(len(bounds)):
             bounds[target] = start + step * bounds[target]
@@ -124,13 +127,14 @@ def place_runs(
 
 @inlined
 def claim(
-    place: int, bits: int, turned: bool, to: int, step: int, bounds: Array
+    place: int, bits: int, turned: bool, to: int, step: int, bounds: Array, lists: Array
 ) -> tuple[int, int]:
     """An entry's source, and its position in the list, which is `to` unless the tile is turned."""
     row, column = place >> bits, place & (1 << bits) - 1
     if turned:
         to = element(bounds, column + 1)
         bounds[np.uint64(column + 1)] = to + step
+        prefetch(lists, to + 8)  # a full tile's lists are too long for the L2 cache
         return row, to
     return column, to
 
@@ -164,7 +168,7 @@ def _list_chain(
 ) -> None:
     step = item_bytes(floats) // 2
     for at, place in enumerate(places):
-        source, to = claim(place, bits, turned, end + at * step, step, bounds)
+        source, to = claim(place, bits, turned, end + at * step, step, bounds, lists)
         factor = _value_at(values, size, table, at) * element(scale, source)
         _put_link(lists, floats, to, source, factor)
 
@@ -173,7 +177,7 @@ def _list_chain(
 def list_apart(
     tile: Array,
     data: int,
-    shape: tuple[int, int, int],
+    shape: Shape,
     turned: bool,
     table: Array,
     limit: int,
@@ -186,10 +190,9 @@ def list_apart(
 ) -> int:
     """List a tile from `end` on, and return the new end.
 
-    `shape` is its rows, its targets and the bits of its width, and `weighed` and `words` are from
-    `weigh`.
+    `weighed` and `words` are from `weigh`.
     """
-    (rows, targets, bits), (unit, largest, in_bytes) = shape, weighed
+    (rows, targets, bits, gap), (unit, largest, in_bytes) = shape, weighed
     lists, floats, all_bounds, kinds, units = out
     if not turned:
         bound_rows(tile, data, rows, places, all_bounds)
@@ -201,7 +204,7 @@ def list_apart(
         usual = table[USUAL] if len(own) and not part else 1.0
         kinds[part], units[part] = kind, unit * usual
         step = item_bytes(floats) // 2 if kind == CHAIN else 1
-        place_runs(own, bits, turned, bounds[: targets + 1], end, step)
+        place_runs(own, bits, turned, bounds[: targets + 1], end, step, gap)
         if kind == CHAIN:
             source_of, to_list = (values, table, scale), (bounds, lists, floats, end)
             if size > 1:
@@ -212,19 +215,19 @@ def list_apart(
                 _list_chain(own, bits, turned, 0, *source_of, *to_list)
         elif part:
             for at, place in enumerate(own):
-                source, to = claim(place, bits, turned, end + at, 1, bounds)
+                source, to = claim(place, bits, turned, end + at, 1, bounds, lists)
                 value = np.int64(element(table, code_at(values, size, at)))
                 weight = (element(words, source) >> 16) * value
                 lists[np.uint64(to)] = weight << 16 | source * SOURCE_STEP
         elif turned:
             for place in own:
-                source, to = claim(place, bits, True, 0, 1, bounds)
+                source, to = claim(place, bits, True, 0, 1, bounds, lists)
                 lists[np.uint64(to)] = element(words, source)
         else:
             for at, place in enumerate(own):
-                source, to = claim(place, bits, False, end + at, 1, bounds)
+                source, to = claim(place, bits, False, end + at, 1, bounds, lists)
                 lists[np.uint64(to)] = element(words, source)
-        end += len(own) * step
+        end += len(own) * step + targets * gap
         store(lists, end, blank(lists, 4))
         end = end + 7 & -4
     return end
@@ -274,7 +277,7 @@ def _bound_whole_rows(tile: Array, data: int, rows: int, bounds: Array) -> None:
 def list_in_order(
     tile: Array,
     data: int,
-    shape: tuple[int, int, int],
+    shape: Shape,
     turned: bool,
     table: Array,
     scale: Array,
@@ -283,16 +286,16 @@ def list_in_order(
     end: int,
 ) -> int:
     """Like `list_apart`. All entries go in the first list, as a chain."""
-    (rows, targets, bits), (lists, floats, all_bounds, _, _) = shape, out
+    (rows, targets, bits, gap), (lists, floats, all_bounds, _, _) = shape, out
     own, weights = _read_weights(tile, data, rows, bits * turned, table, scale, places, floats)
     bounds, step = all_bounds[0][: targets + 1], int(item_bytes(floats)) // 2
     if not turned:
         _bound_whole_rows(tile, data, rows, bounds)
-    place_runs(own, bits, turned, bounds, end, step)
+    place_runs(own, bits, turned, bounds, end, step, gap)
     for at, place in enumerate(own):
-        source, to = claim(place, bits, turned, end + at * step, step, bounds)
+        source, to = claim(place, bits, turned, end + at * step, step, bounds, lists)
         _put_link(lists, floats, to, source, element(weights, at))
-    return end + len(own) * step
+    return end + len(own) * step + targets * gap
 
 
 @inlined
@@ -329,7 +332,7 @@ def list_rounded(
             whole = converted(load_lanes(weights, at, OVERRUN) * inverse, lists)
             sources = load_lanes(own, at, OVERRUN) & SLAB - 1
             store(lists, end + at, whole << 16 | sources * SOURCE_STEP)
-    place_runs(own, 0, False, bounds[0][: rows + 1], end, 1)
+    place_runs(own, 0, False, bounds[0][: rows + 1], end, 1, 0)
     return end + len(own)
 
 
@@ -337,7 +340,7 @@ def list_rounded(
 def list_exact(
     tile: Array,
     data: int,
-    shape: tuple[int, int, int],
+    shape: Shape,
     table: Array,
     scale: Array,
     inverse: Array,
@@ -346,23 +349,23 @@ def list_exact(
     end: int,
 ) -> int:
     """Like `list_apart`, turned. All entries go in the first list, with their `whole_weight`."""
-    (rows, targets, bits), (lists, _, all_bounds, kinds, _) = shape, out
+    (rows, targets, bits, gap), (lists, _, all_bounds, kinds, _) = shape, out
     usual, others = split_places(tile, data, rows, places)
     bounds, values, size = all_bounds[0], sections(tile, data, rows)[0], tile[VALUE_BYTES]
     bounds[: targets + 1], kinds[0] = 0, PAIRS
     _count_columns(usual, bits, bounds)
     _count_columns(others, bits, bounds)
-    _open_runs(bounds[: targets + 1], end, 1)
+    _open_runs(bounds[: targets + 1], end, 1, gap)
     value, mask = table[USUAL] if len(usual) else 0.0, (1 << bits) - 1
     for place in usual:
-        source, to = claim(place, bits, True, 0, 1, bounds)
+        source, to = claim(place, bits, True, 0, 1, bounds, lists)
         weight = whole_weight(value * element(scale, source), element(inverse, place & mask))
         lists[np.uint64(to)] = weight << 16 | source * SOURCE_STEP
     for at, place in enumerate(others):
-        source, to = claim(place, bits, True, 0, 1, bounds)
+        source, to = claim(place, bits, True, 0, 1, bounds, lists)
         value = _value_at(values, size, table, at)
         weight = whole_weight(value * element(scale, source), element(inverse, place & mask))
         lists[np.uint64(to)] = weight << 16 | source * SOURCE_STEP
-    end += int(tile[ENTRIES])
+    end += int(tile[ENTRIES]) + targets * gap
     store(lists, end, blank(lists, 4))
     return end + 7 & -4
