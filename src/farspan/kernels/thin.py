@@ -55,6 +55,7 @@ _BURST, _BURST_HALF = 64, 64  # entries whose pages are looked up together, from
 _MERGED_ENTRIES = 1 << 15  # at a time, so that they stay in the L2 cache
 _ALONE_ENTRIES, _ALONE_BYTES = 24, 1 << 20  # an item, and of scores
 _FEW_COLUMNS = 32  # take less time to add to their row than an entry takes to merge
+_SOME_COLUMNS, _MANY_ENTRIES = 128, 4  # and so do these, if an item has so many in each shard
 
 
 class Thin(NamedTuple):
@@ -119,8 +120,8 @@ def add_scores(shard: Thin, first: int, w: Narrow, z: Array) -> None:
 class Loadings:
     """The compact sums of rint(X[:, strip].T @ z * inverse[:, None]) over some pairs (X, z).
 
-    Unless z has few columns, the shards' entries are merged by item, so that each row of a result
-    is written once.
+    If z has many columns or the items have few entries, the shards' entries are merged by item, so
+    that each row of a result is written once.
     """
 
     def __init__(self, shards: Sequence[tuple[Thin, Narrow]], exact: bool) -> None:
@@ -133,12 +134,13 @@ class Loadings:
         self._scale_offset = offsets.pop() if len(offsets) == 1 else -1
         large = np.array([z.values.nbytes >= _ALONE_BYTES for _, z in shards])
         width = min(shards[0][0].shape[1:])
+        self._long_runs = self._entries.mean(axis=1) >= _MANY_ENTRIES * width
         self._alone = large & (self._entries >= _ALONE_ENTRIES * width)
 
     def __call__(self, strip: int, inverse: Array) -> Iterator[list[Array]]:
         """A shard that reads its scores often has the caches to itself, and its own sum."""
         alone, m, fixed = self._alone[strip], self._like.shape[1], self._fixed
-        if m <= _FEW_COLUMNS:
+        if m <= (_SOME_COLUMNS if self._long_runs[strip] else _FEW_COLUMNS):
             half, items = spans_of(m)[0], len(inverse)
             sums = aligned(items * 2 * half, fixed).reshape(items, -1)
             _add_runs(half)(self._table, strip, self._like, self._scale_offset, inverse, sums)
@@ -283,6 +285,14 @@ def _float_at(address: int) -> np.float32:
     return array_at(address, FLOAT32)[0]  # type: ignore[no-any-return]
 
 
+@inlined
+def _scaled(values: int, size: int, unit: float, entry: int, scale: int, like: Array) -> Any:
+    """An entry times the scale at an address, rounded to the type of `like`."""
+    if not size and unit == 1:
+        return like.dtype.type(_float_at(scale))
+    return like.dtype.type(multiple_at(values, size, entry) * unit * _float_at(scale))
+
+
 @family
 def _scores(half: int) -> Compiled:
     """Wide rows take so many instructions that the CPU would look up few pages at once."""
@@ -317,8 +327,7 @@ def _scores(half: int) -> Compiled:
                             later = element(indices, min(entry + _AHEAD + burst // 2 + place, last))
                             prefetch_to_l2(array_at(scale + later * scale_stride, FLOAT32), 0)
                     column = element(indices, entry)
-                    factor = multiple_at(values, size, entry) * unit
-                    factor *= _float_at(scale + column * scale_stride)
+                    factor = _scaled(values, size, unit, entry, scale + column * scale_stride, z)
                     own = load_span(array_at(dense + column * stride, like), low, count, half)
                     total = multiply_add(factor, converted(own, z), total)
                 store_span(z, row * m + low, count, total)
@@ -336,7 +345,10 @@ def _factors(factor: float, inverse: Array, item: int, like: Array) -> tuple[flo
 
 @family
 def _add_runs(half: int) -> Compiled:
-    """Every entry adds to its item's row, though only a run's last one adds more than zeros."""
+    """The last of a shard's run of entries of an item adds their sum to that item's row.
+
+    In narrow rows the other entries add zeros, which costs less than to mispredict a run's end.
+    """
     lanes = 2 * half
 
     @kernel
@@ -358,14 +370,14 @@ def _add_runs(half: int) -> Compiled:
                 prefetch_to_l2(array_at(scale + later * scale_stride, FLOAT32), 0)
                 key, last = element(keys, entry), _ends_run(keys, entry, stop)
                 item, row = key >> ROW_BITS, key & _ROW_MASK
-                factor = multiple_at(values, size, entry) * unit
-                factor *= _float_at(scale + row * scale_stride)
+                factor = _scaled(values, size, unit, entry, scale + row * scale_stride, inverse)
                 factor, of_sum = _factors(factor, inverse, item, like)
                 own = load_span(array_at(dense + row * stride, like), 0, m, half)
                 part = multiply_add(factor, converted(own, inverse), part)
-                whole = converted(only_if(last, part) * of_sum, sums)
-                store(sums, item * lanes, load_lanes(sums, item * lanes, lanes) + whole)
-                part = only_if(not last, part)
+                if lanes <= _FEW_COLUMNS or last:
+                    whole = converted(only_if(last, part) * of_sum, sums)
+                    store(sums, item * lanes, load_lanes(sums, item * lanes, lanes) + whole)
+                    part = only_if(not last, part)
         for item in range(len(sums)):
             store_span(sums, item * lanes, m, load_lanes(sums, item * lanes, lanes))
 

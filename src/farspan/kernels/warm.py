@@ -24,6 +24,7 @@ from farspan.kernels import (
 from farspan.keystream import KEY_BYTES, Key
 
 _SIDE = 64
+_THIN_COLUMNS = 2**18
 _WIDTHS = (8, 16, 32, 64, 96, 128, 256)
 _VALUES = (1, 2, 0.3)  # beside ones, each gives another type of tile
 
@@ -111,6 +112,11 @@ def _private_scores(crowded: bool, m: int) -> None:
 def _loadings(crowded: bool, dtype: str, m: int, exact: bool = False) -> None:
     tiles = products.transposed(_tiles(crowded, 1))
     products.loadings([(tiles, _ones(dtype, m))], 0, np.ones(_SIDE), exact=exact)
+    if not crowded:  # a strip whose items have many entries takes another loop
+        indices = np.arange(_SIDE * _SIDE) % _SIDE
+        full = np.arange(_SIDE + 1) * _SIDE, indices, np.ones(len(indices), np.float32)
+        tiles = products.transposed(products.lay_out(*full, _THIN_COLUMNS, _SIDE))
+        products.loadings([(tiles, _ones(dtype, m))], 0, np.ones(_SIDE), exact=exact)
 
 
 _PRODUCTS = _loadings, _scores
