@@ -12,6 +12,7 @@ from numpy.typing import DTypeLike
 from farspan.kernels.jit import Array, brief, check_output, frozen, inlined, kernel
 
 _NONE = np.empty(0)
+_AT_ONCE = 512  # values that go through several loops while they are in the nearest cache
 
 
 def column_squares(a: Array, row_weights: Array, inverted: bool = False) -> Array:
@@ -76,7 +77,7 @@ def add_digits(total: Array, x: Array, scale: float, base: float) -> None:
     check_output(
         "total", digits := total.reshape(len(total), x.size), (len(total), x.size), np.dtype("i8")
     )
-    _add_digits(digits, frozen(x, np.float64).reshape(-1), scale, base)
+    _add_digits(digits, frozen(x, np.float64).reshape(-1), scale, base, np.empty(_AT_ONCE))
 
 
 @inlined
@@ -100,13 +101,17 @@ def _greater_of(
 
 
 @kernel
-def _add_digits(total: Array, x: Array, scale: float, base: float) -> None:
-    for place in range(len(x)):
-        rest = x[place] * scale
+def _add_digits(total: Array, x: Array, scale: float, base: float, rest: Array) -> None:
+    for first in range(0, len(x), len(rest)):
+        own = x[first : first + len(rest)]
+        for place in range(len(own)):
+            rest[place] = own[place] * scale
         for digit in range(len(total)):
-            whole = np.rint(rest)
-            total[digit, place] += np.int64(whole)
-            rest = (rest - whole) * base
+            digits = total[digit][first:]
+            for place in range(len(own)):
+                whole = np.rint(rest[place])
+                digits[place] += np.int64(whole)
+                rest[place] = (rest[place] - whole) * base
 
 
 @kernel

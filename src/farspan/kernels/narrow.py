@@ -40,10 +40,7 @@ def narrow(a: Array, dtype: DTypeLike) -> Narrow:
         return Narrow(np.ascontiguousarray(a, dtype), np.ones(len(a), np.float32))
     values, scale = np.empty(a.size + LANES, dtype), np.empty(len(a), np.float32)
     largest = np.float32(np.iinfo(values.dtype).max)
-    for low in range(0, len(a), SLAB):
-        slab, own = frozen(a[low : low + SLAB], np.float32), scale[low : low + SLAB]
-        _choose_scales(slab, largest, own)
-        _divide(slab, own, values[low * a.shape[1] :])
+    _narrow(frozen(a, np.float32), largest, scale, values)
     return Narrow(values[: a.size].reshape(a.shape), scale)
 
 
@@ -109,6 +106,14 @@ def _rounded_up(number: np.float32, bits: int) -> np.float32:
 
 
 @kernel
+def _narrow(a: Array, largest: np.float32, scale: Array, values: Array) -> None:
+    for low in range(0, len(a), SLAB):
+        slab, own = a[low : low + SLAB], scale[low : low + SLAB]
+        _choose_scales(slab, largest, own)
+        _divide(slab, own, values[low * a.shape[1] :])
+
+
+@inlined
 def _choose_scales(a: Array, largest: np.float32, scale: Array) -> None:
     """Whole multiples, below 256, of one power of two, so that products can be exact integers.
 
@@ -132,7 +137,7 @@ def _choose_scales(a: Array, largest: np.float32, scale: Array) -> None:
             scale[row] = np.ceil(step / unit) * unit if step >= unit / 2 else _rounded_up(step, 1)
 
 
-@kernel
+@inlined
 def _divide(a: Array, scale: Array, values: Array) -> None:
     """Each row's last vector spills into the next row, which is written later."""
     m = a.shape[1]

@@ -91,13 +91,17 @@ def _pack(b: Array, weights: Array, scales: Array, panels: Array, depth: int, si
         scales[j] = 1.0001 * max(peaks[j] / _RIGHT_PEAK, sums[j] / _RIGHT_SUM)
         peaks[j] = 1 / np.float64(scales[j]) if scales[j] > 2.0**-100 else 0.0
     panels.fill(0)
-    wide = _wide_columns(n)
+    wide, words = _wide_columns(n), array_at(np.int64(panels.ctypes.data), INT32)
     for k in range(len(b)):
         inverse = 1 / np.float64(weights[k]) if weights[k] > 0 else 0.0
+        row = b[k]
         for j in range(n):
+            sums[j] = row[j] * inverse * peaks[j]
+        for j in range(0, n, LANES):  # two rows share each word
             lanes = 64 if j < wide else LANES
-            at = (j & -lanes) * depth + (k & -2) * lanes + 2 * (j & lanes - 1) + (k & 1)
-            panels[np.uint64(at)] = np.int16(np.rint(b[k, j] * inverse * peaks[j]))
+            at = ((j & -lanes) * depth + (k & -2) * lanes) // 2 + (j & lanes - 1)
+            own = converted(load_first_lanes(sums, j, LANES, n - j), words) & 0xFFFF
+            store(words, at, load_lanes(words, at, LANES) | own << 16 * (k & 1))
 
 
 @pasted
