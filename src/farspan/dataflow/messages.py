@@ -84,9 +84,12 @@ class Channel:
 
     async def read(self, part: int, author: str | None = None) -> Message:
         """Wait for a message, by default the owner's."""
-        author = author or self.split.owners[part]
-        (data,) = await self._copies[author](part)
-        return Message(self._address(part, author), data.tobytes())
+        site, address = self._site, self._address(part, author or self.split.owners[part])
+        if site.leads and address.author != site.name and self.split.holders[part] != site.node:
+            data = await site.read(address)  # the holder would get it from here
+        else:
+            (data,) = await self._copies[address.author](part)
+        return Message(address, data.tobytes())
 
     async def from_all(self, part: int) -> list[Message]:
         """Every site's message, in the sites' order. Only the part's owner gets them."""

@@ -8,7 +8,7 @@ what it was made of. Stored messages end that chain, which makes them the job's 
 
 import asyncio
 from abc import ABC, abstractmethod
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable, Sequence
 from contextlib import nullcontext
 from typing import Any, NamedTuple, TypeVar, TypeVarTuple, cast
@@ -16,7 +16,7 @@ from typing import Any, NamedTuple, TypeVar, TypeVarTuple, cast
 import numpy as np
 
 from farspan.arrays import Array, Sliceable
-from farspan.concurrency import first_of, together, together_within
+from farspan.concurrency import first_of, together
 from farspan.dataflow.shared import Shared
 from farspan.errors import Unavailable
 from farspan.kernels.device import CPU, Device
@@ -188,7 +188,18 @@ class Site(ABC):
 
         Each call has its own bound, so work that waits for other work cannot block it.
         """
-        return await together_within(asyncio.Semaphore(at_once or self.tasks), work, units)
+        waiting, results = deque(enumerate(units)), dict[int, T]()
+
+        async def take_turns() -> None:
+            try:
+                while waiting:
+                    place, unit = waiting.popleft()
+                    results[place] = await work(unit)
+            finally:
+                waiting.clear()
+
+        await together(take_turns() for _ in range(min(len(waiting), at_once or self.tasks)))
+        return [results[place] for place in range(len(results))]
 
     async def alike(self, key: Hashable, work: Callable[[], T]) -> Callable[[], T]:
         """Array work that gives the same bits at every site, so that one process may do it once.
