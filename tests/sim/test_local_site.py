@@ -15,6 +15,13 @@ from farspan.sim import local_fit
 resource.setrlimit(resource.RLIMIT_NOFILE, (64, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
 local_fit.machine_memory_bytes = lambda: 2**21
 """
+MANY_CORES = """
+import os
+from farspan.sim import local_fit
+local_fit.usable_cores = lambda: 32
+"""
+LARGE = "local_fit._MOST_WORK_OF_ONE_PROCESS = 0\n"
+NO_FORKS = "del os.fork\n"
 ROTTING = """
 import os
 write = os.pwrite
@@ -49,6 +56,13 @@ def fit(folder, setup, *options):
     command = ["fit", "-k", "8", "--out", out := folder / f"out{len(setup)}", *options, *files]
     run = subprocess.run([sys.executable, "-c", script, *command], capture_output=True, text=True)
     return run.stderr if run.returncode else np.load(out / "components.npy").tobytes()
+
+
+def test_only_a_large_fit_takes_more_processes_and_it_keeps_its_bits(tmp_path):
+    alone = fit(tmp_path, MANY_CORES + NO_FORKS)
+    assert isinstance(alone, bytes), alone
+    assert "no attribute 'fork'" in fit(tmp_path, MANY_CORES + LARGE + NO_FORKS)
+    assert fit(tmp_path, MANY_CORES + LARGE) == alone
 
 
 @pytest.mark.parametrize("workers", ["1", "2"])

@@ -73,8 +73,9 @@ def fit_files(
     ] = None,
     shape: ShapeOptions,
     workers: Annotated[
-        int, Option(min=1, help="Processes, without nodes. One for each file is fastest.")
-    ] = 1,
+        int | None,
+        Option(min=1, help="Processes, without nodes. Default: one, but several for a large job."),
+    ] = None,
     folder: NewFolder = None,
     columns: Annotated[
         int | None, Option(min=1, max=MAX_COLUMNS, help="The width. Items are then column numbers.")
@@ -84,7 +85,7 @@ def fit_files(
 ) -> None:
     """Compute the principal components of all files' rows, with one site for each file.
 
-    It runs in this process. With --wan, --mbit, --uplink, --nodes, --memory or --folder, it starts
+    It needs no nodes. With --wan, --mbit, --uplink, --nodes, --memory or --folder, it starts
     a federation of real nodes instead, which gives the same bits.
     """
     if len(files) > len(SITE_NAMES):
@@ -109,7 +110,7 @@ def fit_files(
     )
     _check_writable(out)
     on_nodes = folder is not None or not shape.keys() <= {"policy", "epsilon", "threads"}
-    if on_nodes and workers > 1:
+    if on_nodes and workers not in (None, 1):
         raise BadInput("--workers is for a fit without nodes; use --nodes for more processes")
     with Steps(quiet=as_json) as steps, ExitStack() as stack:
         if on_nodes:
@@ -169,7 +170,7 @@ def _fit_here(
     model: ModelSpec,
     request: JobRequest,
     shape: dict[str, Any],
-    workers: int,
+    workers: int | None,
     out: Path,
     steps: Steps,
 ) -> dict[str, Any]:

@@ -31,7 +31,7 @@ from farspan.client.items import LocalCatalogue
 from farspan.client.local import LocalVersion
 from farspan.client.model import Model
 from farspan.concurrency import both, first_of, together
-from farspan.config import EXPOSURE_LIMIT, machine_memory_bytes
+from farspan.config import EXPOSURE_LIMIT, machine_memory_bytes, usable_cores
 from farspan.dataflow.site import Address, Site
 from farspan.errors import FarspanError, Refused, Unavailable
 from farspan.exposure import pacing
@@ -62,6 +62,7 @@ from farspan.versions.api import Manifest
 # On small arrays, more threads would only hand the interpreter to each other.
 _FEWEST_THREADS, _WORK_OF_ONE_THREAD = 4, 1e8  # in entries times directions
 _ENTRIES_A_COLUMN = 10  # that would cost about as much
+_MOST_WORK_OF_ONE_PROCESS = 2e9  # a few seconds
 
 T = TypeVar("T")
 _LastWord = list[RoundTimes] | Failure
@@ -113,15 +114,27 @@ class _Run:
     folder: Path
     arithmetic: str
 
+    def work(self, names: list[str]) -> int:
+        """About that of some sites, in entries times directions."""
+        layout, entries = self.jobs[names[0]].layout, sum(self.staged[n].entries for n in names)
+        return (entries + _ENTRIES_A_COLUMN * layout.columns * len(names)) * layout.width
+
+    def useful_workers(self) -> int:
+        """Sites that share an interpreter keep only a few cores busy, as they wait for its lock.
+
+        A small job stays in one process all the same. See journal/fit-without-nodes.md.
+        """
+        if self.work(list(self.jobs)) <= _MOST_WORK_OF_ONE_PROCESS:
+            return 1
+        return max(1, usable_cores() // _FEWEST_THREADS)
+
 
 class _Worker:
     """The sites of one process. They share its threads."""
 
     def __init__(self, run: _Run, names: list[str]) -> None:
         everyone, layout = list(run.jobs), run.jobs[names[0]].layout
-        entries = sum(run.staged[name].entries for name in names)
-        work = (entries + _ENTRIES_A_COLUMN * layout.columns * len(names)) * layout.width
-        useful = max(_FEWEST_THREADS, round(math.sqrt(work / _WORK_OF_ONE_THREAD)))
+        useful = max(_FEWEST_THREADS, round(math.sqrt(run.work(names) / _WORK_OF_ONE_THREAD)))
         threads = run.threads or min(useful, fair_threads(len(everyone) // len(names)))
         strip_bytes = Shape.of(layout).strip_bytes
         budget_bytes = machine_memory_bytes() // 2 // len(everyone)
@@ -194,7 +207,7 @@ def fit(
     request: JobRequest,
     policy: Policy,
     threads: int | None,
-    workers: int,
+    workers: int | None,
     folder: Path,
     show: Show,
     epsilon: float | None = None,
@@ -232,6 +245,7 @@ def fit(
     show("loading", 0.0, "")
     allow_many_files()
     run = _Run(jobs, staged, threads, traffic, folder, fingerprint())
+    workers = workers or (1 if threads else run.useful_workers())  # threads are a limit
     solution, source, timeline = _run_in(workers, run, show)
     show("solving", 1.0, "done")
 
@@ -277,12 +291,7 @@ class _Outcome(NamedTuple):
 
 
 def _run_in(workers: int, run: _Run, show: Show) -> _Outcome:
-    """Deal the sites to this process and to forks of it.
-
-    There is one worker by default, so that the command stays one process. With many cores, one
-    for each site halves a job's time, as sites that share an interpreter mostly wait for its lock.
-    See journal/fit-without-nodes.md.
-    """
+    """Deal the sites to this process and to forks of it."""
     names = list(run.jobs)
     groups = [names[first::workers] for first in range(min(workers, len(names)))]
     ends: _Ends = {}
