@@ -196,7 +196,8 @@ class Backward:
     async def _sweep_length(self, cell: Cell) -> int:
         """As few strips as keep the threads busy and the reads large.
 
-        Then a batch has many shards, and the sums are seldom touched.
+        Then a batch has many shards, and the sums are seldom touched. But a sweep takes at least
+        the strips that fit into one batch, since threads wait at its end.
         """
         site, step = self._site, await self._steps()
         scores = self._unpacked(await self._scores(self._shards[0])).values
@@ -205,6 +206,7 @@ class Backward:
         fitting = int(_SUMS_SHARE * site.work_bytes / _SWEEPS_AT_ONCE / sum_bytes)
         worthwhile_bytes = _SLICE_BYTES * len(self._shards)
         worthwhile_bytes += _SLICE_OVER_SCORES * self._score_disk_bytes()
+        worthwhile_bytes = max(worthwhile_bytes, self._batch_bytes() // 2)  # strips differ
         share = min(worthwhile_bytes / (self._tile_bytes(cell) + 1), 1 / _FEWEST_SWEEPS)
         return max(1, min(fitting, max(site.tasks - 1, 1 + int(share * len(cell.strips)))))
 
@@ -234,5 +236,7 @@ class Backward:
     def _batch_count(self, cell: Cell, strips: list[int]) -> int:
         share = self._loads[strips].sum() / self._loads[cell.strips].sum()
         read_bytes = share * self._tile_bytes(cell) + self._score_disk_bytes()
-        room_bytes = (1 - _SUMS_SHARE) * self._site.work_bytes / _SWEEPS_AT_ONCE
-        return min(len(self._shards), 1 + int(read_bytes / room_bytes))
+        return min(len(self._shards), 1 + int(read_bytes / self._batch_bytes()))
+
+    def _batch_bytes(self) -> int:
+        return 1 + int((1 - _SUMS_SHARE) * self._site.work_bytes / _SWEEPS_AT_ONCE)
