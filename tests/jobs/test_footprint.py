@@ -37,13 +37,13 @@ def server(disk_bytes, memory_bytes=128 * GIB):
     return Room(32, memory_bytes // 2, memory_bytes, disk_bytes)
 
 
-def test_entries_past_the_budget_go_to_disk_in_both_orders():
+def test_entries_past_the_budget_go_to_disk_in_one_copy():
     once, twice = (
         of_share([server(4 * TB)] * 3, SHARE._replace(entries=times * SHARE.entries))
         for times in (1, 2)
     )
     assert once.fits and not once.doubt and once.memory_bytes == 64 * GIB
-    assert 2.4 < (twice.spill_bytes - once.spill_bytes) / (SHARE.entries / 3) < 1.2 * 2.4
+    assert 1.1 < (twice.spill_bytes - once.spill_bytes) / (SHARE.entries / 3) < 1.2 * 1.1
 
 
 def test_a_plan_takes_the_longer_of_computing_and_reading():
@@ -57,8 +57,8 @@ def test_a_plan_takes_the_longer_of_computing_and_reading():
 
 
 def test_a_lack_is_named_and_its_cure_suffices():
-    short = of_share([server(TB // 4)] * 3)
-    assert "of free disk space and has 250.0 GB" in short.lack and "memory" not in short.lack
+    short = of_share([server(TB // 10)] * 3)
+    assert "of free disk space and has 100.0 GB" in short.lack and "memory" not in short.lack
     tight = of_share([server(short.least_disk_bytes)] * 3)
     assert tight.fits and "may fill a disk" in tight.doubt
     assert not of_share([server(short.disk_bytes)] * 3).doubt
@@ -73,8 +73,8 @@ def test_memory_is_a_lack_only_beyond_the_machine_s():
 
 def test_a_job_fits_if_it_does_without_the_fullest_node():
     assert of_share([server(TB), server(0), server(TB)]).fits
-    assert of_share([server(4 * TB // 10)] * 3).fits
-    assert not of_share([server(4 * TB // 10), server(0), server(4 * TB // 10)]).fits
+    assert of_share([server(TB // 5)] * 3).fits
+    assert not of_share([server(TB // 5), server(0), server(TB // 5)]).fits
     assert not of_share([server(9 * TB), server(0), server(0)]).fits, "a version has two copies"
 
 
@@ -84,7 +84,7 @@ def test_a_job_fits_if_it_does_without_the_fullest_node():
     [
         (Recipe(60_000, 2000, 30, sites=2, values="binary"), "raw", 0),
         (Recipe(6000, 40_000, 50, sites=2), "raw", 1),
-        (Recipe(4000, 6000, 600, sites=2), "log1p", 4),
+        (Recipe(4000, 6000, 600, sites=2), "log1p", 1),
     ],
     ids=["tall", "wide", "crowded"],
 )

@@ -9,24 +9,29 @@ from typing import NamedTuple
 from farspan.algorithm.layout import BUILD_BYTES_PER_ENTRY, Layout, shard_count
 from farspan.jobs.api import Footprint
 from farspan.jobs.protocol import Demand
+from farspan.kernels.narrow import SLAB
 from farspan.kernels.runs import suits
 from farspan.placement import MIN_COPIES
 from farspan.runtime.memory import Room, Shape, divide, least_bytes
+from farspan.specs import Weighting
 
-_GAP_PADDING = 1.25  # of a crowded shard's runs
+_PLACE_BYTES = 1.125  # of an entry of a crowded shard
+_CELL_BYTES = 1 / 1024  # of each of its cells, filled or not
+_COUNT_BYTES = 0.125 + 0.2  # a bit for each entry, and a byte for the usual share that is not 1
+_THIN_PLACE_BYTES = 4
+FLOAT_BYTES = 4
 _BUILD_BYTES_OF_ONES = 5  # of memory for each entry, while a shard without values is laid out
-_BOUNDED_VALUE_BYTES = 2  # in a shard with a row that a private job has scaled down
-_TALLY_BYTES = 24  # of a shard's sums for a column, unless its values are small integers
+_TALLY_BYTES = 24  # of a shard's sums for a column, unless it is crowded with counts
 _LOOSE_TALLY_BYTES = 6  # for each entry, in place of those
 _LOADING_BYTES = 4
 
 
 class Size(NamedTuple):
-    """Of a site's weighted rows."""
+    """Of a site's rows."""
 
     rows: int
     entries: int
-    value_bytes: int  # of each entry in a tile: 0 if all are alike, 1 or 2 for multiples, or else 4
+    value_bytes: int  # of a raw value: 0 if all are alike, 1 or 2 for counts, or else 4
 
 
 class _Dense(NamedTuple):
@@ -63,15 +68,13 @@ def _tightest(
 ) -> Footprint:
     layout = Layout(job.columns, job.k, job.settings, job.k * job.warm)
     shape, threads = Shape.of(layout), sum(room.threads for room in rooms)
-    usual, least = size, size._replace(entries=int(_LEAST_SHARE * size.entries))
+    least = size._replace(entries=int(_LEAST_SHARE * size.entries))
     dense = _USUAL_DENSE[job.warm]
-    if private:
-        usual = size._replace(value_bytes=_BOUNDED_VALUE_BYTES)
-        least = least._replace(value_bytes=min(size.value_bytes, _BOUNDED_VALUE_BYTES))
-        if not job.warm and size.entries >= _COMMON_PICKS * job.columns:
-            dense = _LONG_PRIVATE_DENSE
-    usual_bytes = _cached_bytes(layout, usual, dense) + _tally_bytes(layout, usual)
-    least_cached_bytes = _cached_bytes(layout, least, _LEAST_DENSE)
+    if private and not job.warm and size.entries >= _COMMON_PICKS * job.columns:
+        dense = _LONG_PRIVATE_DENSE
+    tile_bytes = _tile_bytes(layout, size, job.weighting)
+    usual_bytes = tile_bytes + _tally_bytes(layout, size) + _dense_bytes(layout, size, dense)
+    least_cached_bytes = int(_LEAST_SHARE * tile_bytes) + _dense_bytes(layout, size, _LEAST_DENSE)
     build_bytes = BUILD_BYTES_PER_ENTRY if size.value_bytes else _BUILD_BYTES_OF_ONES
     shards = shard_count(size.rows, int(size.entries / _LEAST_SHARE), job.columns)  # at most
     least_memory_bytes = least_bytes(shape, build_bytes * least.entries // shards)
@@ -102,22 +105,29 @@ def _tightest(
     return min(map(of_node, rooms), key=margin)
 
 
-def _cached_bytes(layout: Layout, size: Size, dense: _Dense) -> int:
-    """Of the whole site: its entries by row and by column, and the dense blocks."""
+def _is_crowded(layout: Layout, size: Size) -> bool:
+    shards = shard_count(size.rows, size.entries, layout.columns)
+    return suits(size.rows // shards, layout.columns, size.entries // shards)
+
+
+def _tile_bytes(layout: Layout, size: Size, weighting: Weighting) -> int:
+    """A second copy is made of thin shards, and for strips that are narrower than a tile."""
     rows, entries, value_bytes = size
-    shards = shard_count(rows, entries, layout.columns)
-    if not suits(rows // shards, layout.columns, entries // shards):
-        entry_bytes = 4.0 + value_bytes
-    elif value_bytes < 4:
-        entry_bytes = _GAP_PADDING * (1 + value_bytes)
-    else:
-        entry_bytes = 2 + value_bytes
-    direction_bytes = dense.of_row * rows + dense.of_column * layout.columns
-    return int(2 * entry_bytes * entries) + min(layout.columns, layout.width) * direction_bytes
+    if not _is_crowded(layout, size):
+        weighted = {"raw": value_bytes, "binary": 0, "log1p": FLOAT_BYTES * bool(value_bytes)}
+        return 2 * (_THIN_PLACE_BYTES + weighted[weighting.values]) * entries
+    coded_bytes = _COUNT_BYTES if 0 < value_bytes < FLOAT_BYTES else value_bytes
+    copy_bytes = (_PLACE_BYTES + coded_bytes) * entries + _CELL_BYTES * rows * layout.columns
+    return int(copy_bytes) * (1 if layout.strip_width >= SLAB else 2)
 
 
 def _tally_bytes(layout: Layout, size: Size) -> int:
-    if size.value_bytes < 2:
+    if not size.value_bytes or (size.value_bytes < FLOAT_BYTES and _is_crowded(layout, size)):
         return 0
     shards = shard_count(size.rows, size.entries, layout.columns)
     return min(_TALLY_BYTES * layout.columns * shards, _LOOSE_TALLY_BYTES * size.entries)
+
+
+def _dense_bytes(layout: Layout, size: Size, dense: _Dense) -> int:
+    direction_bytes = dense.of_row * size.rows + dense.of_column * layout.columns
+    return min(layout.columns, layout.width) * direction_bytes

@@ -6,23 +6,20 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from farspan.arrays import Array
-from farspan.errors import BadInput, Refused
+from farspan.errors import Refused
 from farspan.jobs.api import Footprint, JobRequest
-from farspan.jobs.footprint import Size, footprint
+from farspan.jobs.footprint import FLOAT_BYTES, Size, footprint
 from farspan.jobs.protocol import Demand
 from farspan.jobs.site import COARSENESS, FEWEST_SHOWN, SiteServices, coarse
 from farspan.kernels.values import shrink, size_bytes
 from farspan.rows.api import RowShard
 from farspan.runtime.memory import Room
 from farspan.runtime.rooms import rooms_of, slowest_disk_bytes_per_s
-from farspan.specs import Cut, ModelSpec, Weighting
-from farspan.weighting import weigh
+from farspan.specs import Cut, ModelSpec
 
 _PIECE_ENTRIES = 2**21  # of a sample, in memory at a time
 _MOST_PIECES = 64
 _VALUE_GROUPS = 15  # of a piece. The median group counts, so that no single row does.
-_FLOAT_BYTES = 4
 
 
 class _Piece(NamedTuple):
@@ -49,7 +46,7 @@ async def measure(site: SiteServices, cut: Cut, job: Demand) -> Footprint | None
     """Of a job on that cut, if it started now. None if no node tells its room."""
     if not (rooms := await rooms_of(site.host)):
         return None
-    need = _footprint(site, job, await _sampled_size(site, cut, job.weighting), rooms)
+    need = _footprint(site, job, await _sampled_size(site, cut), rooms)
     if need.spill_bytes and need.fits:
         return replace(need, disk_bytes_per_s=await slowest_disk_bytes_per_s(site.host))
     return need
@@ -57,9 +54,9 @@ async def measure(site: SiteServices, cut: Cut, job: Demand) -> Footprint | None
 
 async def admit(site: SiteServices, cut: Cut, job: Demand) -> None:
     """Refuse a job that cannot fit. No rows are read if even the bound on their size fits."""
-    rooms, most = await rooms_of(site.host), Size(*site.rows.size_bound(cut), _FLOAT_BYTES)
+    rooms, most = await rooms_of(site.host), Size(*site.rows.size_bound(cut), FLOAT_BYTES)
     if rooms and not _footprint(site, job, most, rooms).fits:
-        size = await _sampled_size(site, cut, job.weighting)
+        size = await _sampled_size(site, cut)
         if lack := _footprint(site, job, size, rooms).lack:
             raise Refused(f"the job does not fit site {site.name}: {lack}")
 
@@ -69,7 +66,7 @@ def _footprint(site: SiteServices, job: Demand, size: Size, rooms: list[Room]) -
     return footprint(job, size, rooms, config.policy != "open", config.copies)
 
 
-async def _sampled_size(site: SiteServices, cut: Cut, weighting: Weighting) -> Size:
+async def _sampled_size(site: SiteServices, cut: Cut) -> Size:
     """The stored bound counts a row once for each day and batch, so this folds some rows.
 
     Other sites see what follows from it, so it is as coarse as a `Capacity`.
@@ -79,7 +76,7 @@ async def _sampled_size(site: SiteServices, cut: Cut, weighting: Weighting) -> S
     pieces: list[_Piece] = []
     for index in range(min(count, _MOST_PIECES)):
         shard = await site.rows.shard(cut, index, count)
-        pieces.append(await site.host.compute(_measured, shard, weighting))
+        pieces.append(await site.host.compute(_measured, shard))
         if sum(piece.rows for piece in pieces) >= FEWEST_SHOWN:
             break
     rows = min(most_rows, sum(piece.rows for piece in pieces) * count // len(pieces))
@@ -89,12 +86,8 @@ async def _sampled_size(site: SiteServices, cut: Cut, weighting: Weighting) -> S
     return Size(rows, entries, groups[len(groups) // 2])
 
 
-def _measured(shard: RowShard, weighting: Weighting) -> _Piece:
-    hashes, indptr, indices, raw = shard
-    try:
-        values: Array = weigh(indptr, indices, raw, weighting, None)
-    except BadInput:  # the job itself will name the row
-        values = raw
+def _measured(shard: RowShard) -> _Piece:
+    hashes, _, indices, values = shard
     groups = np.array_split(values, _VALUE_GROUPS)
-    sizes = [min(size_bytes(shrink(group).multiples), _FLOAT_BYTES) for group in groups]
-    return _Piece(len(hashes), len(indices), [_FLOAT_BYTES] if weighting.idf else sizes)
+    sizes = [min(size_bytes(shrink(group).multiples), FLOAT_BYTES) for group in groups]
+    return _Piece(len(hashes), len(indices), sizes)
