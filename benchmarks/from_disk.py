@@ -30,7 +30,9 @@ from real_night.meter import Meter
 
 from farspan import Client
 from farspan.errors import Unavailable
+from farspan.jobs.api import JobRequest
 from farspan.sim.federation import Federation
+from farspan.specs import SolverSettings
 
 MOST_MEMORY_SHARE = 0.2  # of a node's rows' bytes
 MOST_SLOWDOWN = 1.25  # of a night, over the larger of its computing time and its reading time
@@ -128,12 +130,18 @@ def _cached_bytes(paths):
     return sum(map(int, subprocess.run(command, capture_output=True).stdout.split()))
 
 
-def cramped_meter(watched):
-    """A kind of `Meter` that also measures the first site's nodes, and lists them in `watched`."""
+def cramped_meter(watched, model):
+    """A kind of `Meter` that also measures the first site's nodes, and lists them in `watched`.
+
+    It first asks for the model's plan.
+    """
 
     class Cramped(Meter):
         def __init__(self, federation):
             site = federation.sites[0]
+            request = JobRequest(model=model, settings=SolverSettings(max_privacy_cost=1))
+            plan = Client(federation.connect(site)).jobs.plan(request)
+            self._plan = {"planned_s": plan.seconds, "planned_spill": plan.node_spill_bytes[site]}
             watched[:] = [Node(federation, site, name) for name in federation.nodes(site)]
             for node in watched:
                 node.evict()
@@ -147,7 +155,7 @@ def cramped_meter(watched):
         def totals(self):
             nodes = [node.finish() for node in watched]
             watched.clear()
-            return super().totals() | {"nodes": nodes}
+            return super().totals() | self._plan | {"nodes": nodes}
 
     return Cramped
 
@@ -188,6 +196,10 @@ def describe(job):
         f"{job['disk_bytes_per_s'] / 1e9:.1f} GB/s, waiting for scratch "
         f"{job['waited_for_scratch_s']:.1f} s; time over the larger of the first two {slowdown}"
     )
+    lines.append(
+        f"the plan said {job['planned_s']:.1f} s ({job['planned_s'] / job['wall_s'] - 1:+.0%}), "
+        f"and {job['planned_spill'] / 1e6:,.0f} MB of scratch"
+    )
     return "\n    ".join([report.describe(job), *lines])
 
 
@@ -206,7 +218,7 @@ def main():
         tempfile.TemporaryDirectory(prefix="farspan-disk-") as folder,
         Federation(folder, sites, wan=None, **settings) as federation,
     ):
-        for job in run_nights(federation, options, cramped_meter(watched)):
+        for job in run_nights(federation, options, cramped_meter(watched, *options.values)):
             jobs.append(job | times(federation, job))
             print(describe(jobs[-1]), flush=True)
             if options.json:
