@@ -145,6 +145,7 @@ This is an independent, model-run review. The tests that it tightened were run, 
 
 `algorithm/test_grid.py` expected 4 to 16 groups for the full target on 64 nodes. A group of one now needs no second copy, so it expects exactly 64.
 The old range is checked on 2M rows, where a grid still pays.
+`jobs/test_footprint.py` expects 1.1 to 1.32 bytes for each further entry of ones, where two copies took 2.4 to 2.88.
 
 ## Tests that changed when the stubs went
 

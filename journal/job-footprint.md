@@ -19,21 +19,19 @@ Other sites see the result, so the sample's counts are rounded to a quarter of a
 
 ## What a job keeps
 
-These are the peaks of one site's cache, with three sites in one process and k = 32. Entries include both orders and the shards' tallies.
+These are the peaks of one site's cache, with three sites in one process and k = 32. Entries include any copy by column.
 The rest is in bytes for each of the job's directions, divided by the rows of the tall matrix and by the columns of the others.
 
 | one site's rows | bytes | open, cold | open, warm | private, cold | private, warm |
 | --- | --- | --- | --- | --- | --- |
-| tall: 164,000 x 3,000, 4.9M ones | an entry | 2.5 | 2.5 | 8.6 | 8.6 |
-| | a row and direction | 26 | 15 | 27 | 17 |
-| wide: 16,000 x 200,000, 1.4M counts | an entry | 10 | 10 | 28 | 22 |
-| | a column and direction | 15 | 15 | 19 | 7 |
-| crowded: 9,800 x 40,000, 6.9M ones | an entry | 2.3 | 2.3 | 7.8 | 7.8 |
-| | a column and direction | 26 | 17 | 55 | 24 |
-| the same shape, 4.8M counts under `log1p` | an entry | 12 | 12 | 14 | 14 |
-| | a column and direction | 24 | 17 | 52 | 24 |
+| tall: 33,000 x 3,000, 1M ones | an entry | 2.8 | 2.8 | 2.9 | 2.9 |
+| | a row and direction | 30 | 21 | 39 | 21 |
+| wide: 16,000 x 100,000, 1.4M counts | an entry | 10 | 10 | 12 | 11 |
+| | a column and direction | 19 | 16 | 41 | 13 |
+| crowded: 9,800 x 40,000, 4.8M counts under `log1p` | an entry | 1.5 | 1.5 | 1.6 | 1.6 |
+| | a column and direction | 27 | 18 | 52 | 24 |
 
-A private job's entries are larger, because one scaled row gives its whole shard 16-bit values, and because its tallies stay.
+Before one copy of the raw counts served both products, the last matrix took 12 to 14 bytes an entry. The tall one's strips are narrower than a tile, so it still has two copies.
 
 The rounds decide much of the dense part, and nobody knows them beforehand. One figure would either refuse jobs that fit or mean nothing. So the model has two:
 a usual one, which the plan shows, and a least one, by which a job is refused. The least has 0.8 of the sampled entries, no tallies, no messages,

@@ -41,9 +41,11 @@ class _Dense(NamedTuple):
     of_column: int
 
 
-_USUAL_DENSE = {False: _Dense(26, 20), True: _Dense(16, 18)}  # by whether the job is warm
-_LONG_PRIVATE_DENSE = _Dense(26, 48)  # of a cold job whose many rounds cover all items
-_COMMON_PICKS = 100  # for each item, from which a private job's rounds do
+# Of a cold job, and of a warm one.
+_OPEN_DENSE = _Dense(28, 20), _Dense(18, 18)
+_PRIVATE_DENSE = _Dense(32, 44), _Dense(20, 18)
+_PRIVATE_RARE_DENSE = _Dense(32, 24), _Dense(20, 9)  # its rounds leave out the rare items
+_COMMON_PICKS = 100  # for each item, below which many are rare
 _LEAST_DENSE = _Dense(8, 4)
 _LEAST_SHARE = 0.8  # of the entries that a rounded sample has shown
 
@@ -69,9 +71,9 @@ def _tightest(
     layout = Layout(job.columns, job.k, job.settings, job.k * job.warm)
     shape, threads = Shape.of(layout), sum(room.threads for room in rooms)
     least = size._replace(entries=int(_LEAST_SHARE * size.entries))
-    dense = _USUAL_DENSE[job.warm]
-    if private and not job.warm and size.entries >= _COMMON_PICKS * job.columns:
-        dense = _LONG_PRIVATE_DENSE
+    common = size.entries >= _COMMON_PICKS * job.columns
+    private_dense = _PRIVATE_DENSE if common else _PRIVATE_RARE_DENSE
+    dense = (private_dense if private else _OPEN_DENSE)[job.warm]
     tile_bytes = _tile_bytes(layout, size, job.weighting)
     usual_bytes = tile_bytes + _tally_bytes(layout, size) + _dense_bytes(layout, size, dense)
     least_cached_bytes = int(_LEAST_SHARE * tile_bytes) + _dense_bytes(layout, size, _LEAST_DENSE)
