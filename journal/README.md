@@ -29,6 +29,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Making a pass cheaper on the new engine](narrow-passes.md)
 - [Products on short shards](short-shards.md)
 - [A grid for one product only](grid.md)
+- [Weighting without rewriting the entries](weights-as-factors.md)
 - [Tiles that stay from night to night](lasting-tiles.md)
 - [The products on a GPU](gpu.md)
 - [The lossy codec](lossy-codec.md)

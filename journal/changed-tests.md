@@ -158,3 +158,15 @@ The author of these changes made this list.
 | `test_counts.py`, crafted digests and their key | Removed, as no digest decides anything. `test_changes.py` tries two keys with one hash. | The mechanism is gone. |
 | `test_compaction_races.py`, cached stubs | Removed. `test_changes.py` runs with compaction going on. | The mechanism is gone. |
 | `test_faults.py`, long rows | It no longer sets `SLICES_A_TASK`, which is gone. `test_unpacking.py` and `test_changes.py` join shards of several parts. | Yes |
+
+### Raw tiles that last
+
+Tiles by column no longer last, and rows have no identities. These tests changed with that:
+
+| test | now |
+| --- | --- |
+| `kernels/test_patch.py` | Histories of patches must give the very bytes of fresh tiles, as before, but by entries. |
+| `algorithm/test_lasting.py` | The same nights, storms and twins. Its nodes patch by the difference of two matrices, and guess a wrong number of shards. Its removal of rows between jobs moved to `engine/test_tile_cache.py`. |
+| `engine/test_lasting.py` | The counts of reused rows are as exact. Rows that gain entries are now reused, rows are scaled down, and all nodes restart. **A full load must now lay out every row,** where it reused the equal ones. |
+| `engine/test_tile_cache.py` | It keeps its three subjects. It adds random histories, restarts, old disks and lost loads. A day is shed before it expires, and tiles that miss that time must go. |
+| `algorithm/test_grid.py` | The test that nodes keep their strips from night to night went with that feature. |

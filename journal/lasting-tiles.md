@@ -2,67 +2,59 @@
 
 ## Problem
 
-At 4M x 8M and 1% fill, a night with 2% of the rows replaced took 266 s. It read all rows and laid them out for 47 s, and
-spent about 40 s transposing them and moving them into [the grid](grid.md).
+A night with a window folded every day of every row again. Reading, folding, laying out and transposing took 10, 21, 6 and 5 ns an entry, where a whole night was to take 32.
+
+Release 0.6.0 kept tiles between jobs, but none of that helped here. Its tiles held weighted values, which had to be whole numbers up to 127, so `log1p`, IDF and scaled rows ruled them out.
+It read changed rows whole, and gave up from 30% of them. A real night changes half of the rows, and only 2.4% of the entries. A restart emptied the cache.
 
 ## Decision
 
-A node keeps its tiles of both orders as a cache that no bit depends on. Nothing is copied or synced, and a restart empties it.
+A node keeps one copy of each of its shards, with [raw counts](weights-as-factors.md), for all models of the dataset. Beside it lie the cut that it holds, and 20 bytes for each row.
+A job asks for [the change between that cut and its own](folding-days.md#the-change-between-two-cuts), and merges it in.
 
-**Rows are named by their entries.** Beside each file, its holder keeps a stub of every record: the key, stamp and op, with a
-64-bit digest in place of the entries. The ordinary fold of a cut's stubs gives each row's identity, so windows, full loads and
-quarantines need no reasoning of their own. The digest is linear in whole values. An identity therefore survives compaction,
-and a full load of the same rows. It has [a key](bug-crafted-digest.md) that no loader sees.
+**A patch gives the very bytes that laying out would.** So no bit depends on the cache, nothing grows with the nights, and one test can compare the two.
 
-**Patches give the very arrays that laying out would.** The holder reads the rows that it lacks, copies the other runs, and counts the
-columns from the result. Each cell gets the new rows' entries of its strips and merges them in, while the sites pool their moments.
-So the products are unchanged, and nothing grows with the nights.
+**The copy is saved after the job.** Writing it during the job would have put the disk on the critical path of rows that fit in memory. Tiles that have spilled only get a name and a footer.
+Nothing is synced, since the checksums find a torn file. Only the same code takes a file up, so it is no stored format.
 
-**Erased and expired rows are taken out with the same patches,** when earlier cuts become unreadable and before the node confirms
-the erasure. Every node keeps the rows of the earliest readable cut, so holders and cells still agree on what is missing.
+**A cut's time does not name its rows.** After a restore, the same cutoff can mean fewer loads. So the copy also notes the dataset's id, the last receipt up to the cutoff, and the quarantined rows.
+The site log's era would have shown a restore too, but it changes when a whole site restarts.
+
+**Erased rows and old days leave by the same patch, and early.** Subtracting a day needs its files, so a node sheds it two hours before it can expire. With nightly jobs, that never comes up.
+Shedding at midnight would have added a patch to every night. An erasure is patched out once it bars earlier cuts, before compaction folds the history that the patch may need.
+A node that misses those times tries anyway, and deletes what it cannot patch. It does so before it confirms an erasure, and at its start before it is ready.
+
+## The patch
+
+The floor is one decoding and one encoding of the places. Through CSR those take 0.65 and 1.6 ns an entry. Memory traffic is 3 bytes an entry, or about 0.3 ns.
+
+| form | CPU ns an entry |
+| --- | --- |
+| decode pieces to CSR, merge row by row, and lay them out (4138be61) | 4.6 to 5.4 |
+| copy 16 entries at a time between two changes, in pieces of 2^19 entries (a47b1b17) | 3.2 to 3.8, and once 7.0 |
+| in turns with that: merge a slab's places as one list, in one call for a shard | 1.7 to 2.4 |
+
+These are for shards of 1,300 x 200,000 and 1,600 x 2M, at 1% fill with 2.4% of the entries changed, on one thread of a busy Zen 5.
+Pieces of 2^17 entries were meant to stay in the L2 cache. But each cost so many Python calls that four threads took 7.2 to 9.0 ns an entry, against 5.4 to 6.0 with 2^19.
+
+**The gain is smaller than planned,** because folding became four times as fast meanwhile. At 2,000 entries a row, reading and laying out now take 12 to 18 ns, and a change with its patch 3 to 5.
+At 80,000 they take about 9 and 2.3. Those are sums of parts that were timed apart.
+In one profile of a small open night on a very busy machine, the patch's first form saved only about 3 ns of 20 in the snapshot and moments. That led to the last form.
+The copy also has 1.5 bytes an entry to read from the node's own disk, where stored rows have 2.3 to 2.8, partly on other nodes.
 
 ## Options
 
 | option | verdict |
 | --- | --- |
-| Work out the changed rows from the receipts | Windows, full loads, quarantines and waiting entries are each a way to a wrong night. |
-| Name a row by its records' stamps | A nightly full load would change every row, and compaction every sum. |
-| Base tiles, a map of live rows, and a delta | Saves the merge, but both products must then sum two parts exactly on every device, each pass pays for the delta's runs, and deltas need folding in. Not built. |
-| Keep each shard's counts, and correct them | 8 MB more state a shard, to save 0.7 ns an entry. |
+| Name rows by digests of their entries, and read the changed ones whole | That was 0.6.0, at a34d072. It patched ones in 0.4 ns by row and 2.9 by column, and reused equal rows after a full load. It gains little when half of the rows change. |
+| Base tiles and a delta | It saves the merge. But both products must then sum two parts exactly, each pass pays for the delta, and `log1p` of a sum is no sum. Not built. |
+| Keep the columns' sums, and correct them | It would save 1 ns an entry, in open jobs only, for a state that depends on the weighting. |
 | Drop the tiles when an erasure is due | A site with daily erasures would never use them. |
-| Keep thin rows' tiles too | On 3M x 8M with 100 entries a row, the snapshot was 1.4 s of a 52 s night. Stubs would be a tenth of such rows or more. |
+| Keep the old file until the new one is saved | It doubles the disk space. Without it, a node that dies in a job reads its shards whole once. |
+| Keep thin or short rows' tiles too | On 3M x 8M with 100 entries a row, the snapshot was 1.4 s of a 52 s night. Under 128 entries, a row's 20 bytes would be a tenth of its tiles. |
 | Keep the rows' scores on the parent | A night's first block shares its rounding with scouts that only that night knows. Splitting it still leaves a narrow pass, and adds a whole one after each commit. Not built. |
-
-## Costs
-
-CPU ns an entry, for one shard of the full-size job (1,300 x 8M, 2% replaced), as the least of four runs on a busy Zen 5:
-
-| | from the rows | patched |
-| --- | --- | --- |
-| by row | 1.8, after reading and unpacking | 0.4 |
-| the columns' counts | 0.7 | 0.7 |
-| by column | 4.1, and 1.4 bytes over the network | 2.9, and 0.08 bytes |
-
-Looking up each gap's code, where it had divided, took the merge by column down from 3.7 ns.
-
-`python benchmarks/lasting.py --rows 1e5 --columns 1e6 -k 8` ran once on six one-thread nodes of a busy machine. Its night of 2% had the
-same bits as after a restart:
-
-| night | threads' seconds until the first Gram matrix | sent inside the sites, MB |
-| --- | --- | --- |
-| nothing changed | 5.6 | 1,261 |
-| 2% | 6.5 | 1,352 |
-| 20% | 10.7 | 1,813 |
-| 2%, after a restart | 10.7, besides reading | 1,773 |
-
-On a site of ten nodes, six nights with two erasures between them laid out only the replaced rows, in both orders. The nodes held
-2.9 GB after the first job and 3.0 GB after the last.
 
 ## Limits
 
-Tiles last in crowded shards with 512 entries a row or more, whose weighted values are ones or whole numbers up to 127. IDF, a nearly
-constant column, or rows that privacy scales down rule that out. A shard in which 30% of the rows are new is read whole.
-
-The grid of such rows is planned alike for cold and warm jobs. In a model of the full-size job, a night's noise moved 0 to 7% of the
-strips, and only those are fetched. Other shares of the sites give most strips other holders, and moving their cells cost one
-night 49 s on real machines. So a node now goes on with the strips that it has kept, and sends their sums to the new holders.
+Shards of real values do not last, and neither does one with a count over 65,535. One such shard also puts its whole site on the slower tally.
+A job for a second model saves the copy again, although nothing has changed. The rows' 20 bytes are outside the node's memory budget.

@@ -12,7 +12,7 @@ MAX_COMPONENTS = 1024
 MAX_SITES = 12
 MAX_PRIVACY_COST = 0.01  # unless a model accepts more
 MIN_RELIABILITY = 0.3  # below it, an item's loadings are published as zero
-LONG_ROW = 512  # entries on average, from which a node keeps a dataset's tiles between jobs
+LONG_ROW = 512  # entries on average, from which a job's plan counts rows as long
 
 _NAME_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z"
 

@@ -64,15 +64,6 @@ def check_values(values: Array, weighting: Weighting) -> None:
         raise BadInput("the log1p weighting needs values of 0 or more, but one is negative")
 
 
-def transformed(values: Array, weighting: Weighting) -> Array:
-    """Each value by itself, in float64: before IDF and the row norm."""
-    found = np.empty(len(values))
-    for start in range(0, len(values), _CHUNK_ENTRIES):
-        part = slice(start, start + _CHUNK_ENTRIES)
-        found[part] = _transformed(values[part], weighting)
-    return found
-
-
 def _transformed(values: Array, weighting: Weighting) -> Array:
     check_values(values, weighting)
     if weighting.values == "binary":

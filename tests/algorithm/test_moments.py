@@ -9,7 +9,7 @@ import scipy.sparse as sp
 from farspan.algorithm import moments
 from farspan.dataflow.messages import Message
 from farspan.dataflow.site import Address
-from farspan.kernels import products
+from farspan.kernels import logs, products
 from farspan.kernels.tally import Tally, add_words
 from farspan.sim.inprocess import fit
 from farspan.specs import SolverSettings, Weighting
@@ -130,6 +130,14 @@ def test_log1p_of_counts_has_the_bits_that_it_has_among_other_values():
     for count in (4, 5, 6):
         own = weigh(np.array([0, count]), np.arange(count), values[:count], *how)
         assert np.array_equal(own, mixed[:count])
+
+
+def test_fitting_and_scoring_have_the_same_bits_of_log1p():
+    rng = np.random.default_rng(0)
+    edges = np.sqrt(2.0 ** np.arange(1, 9))[:, None] * (1 + 2.0**-52 * np.arange(-4, 5)) - 1
+    values = np.r_[np.arange(70_000), 10 ** rng.uniform(-12, 38, 50_000), edges.ravel()]
+    rows = np.array([0, len(values)]), np.arange(len(values)), values
+    assert np.array_equal(logs.log1p(values), weigh(*rows, Weighting(values="log1p"), None))
 
 
 def test_a_row_is_weighted_the_same_in_any_company():

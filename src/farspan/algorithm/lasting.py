@@ -11,11 +11,12 @@ import numpy as np
 
 from farspan.algorithm.job import Shard
 from farspan.algorithm.layout import Layout
+from farspan.arrays import Array
 from farspan.dataflow.site import Arrays
 from farspan.kernels import products
 from farspan.kernels.lengths import peaks
 
-_USUAL_OCTAVES = 20  # from 1, within which a row's factor can be kept apart in float32
+_USUAL_RANGE = 2.0**20  # either way from 1, in which float32 has room for values and their factors
 
 
 class Raw(NamedTuple):
@@ -35,8 +36,18 @@ class Raw(NamedTuple):
         float_bytes = values.strides[0] if values.dtype.kind == "f" else 0
         if values.dtype.kind != "f" or products.is_counts(tiles):
             return Raw(tiles, len(indices), float_bytes)
-        extreme = abs(np.frexp(peaks(indptr, values))[1]).max(initial=0) > _USUAL_OCTAVES
-        return Raw(tiles, len(indices), float_bytes, values.dtype == np.float64, bool(extreme))
+        extreme = _is_extreme(indptr, values)
+        return Raw(tiles, len(indices), float_bytes, values.dtype == np.float64, extreme)
+
+
+def _is_extreme(indptr: Array, values: Array) -> bool:
+    """A row's first value nearly always shows that it is not minute."""
+    if max(values.max(initial=0), -values.min(initial=0)) > _USUAL_RANGE:
+        return True
+    some = np.flatnonzero(np.diff(indptr))
+    if (abs(values[indptr[some]]) * _USUAL_RANGE >= 1).all():
+        return False
+    return bool((peaks(indptr, values)[some] * _USUAL_RANGE < 1).any())
 
 
 class Lasting(Protocol):

@@ -16,6 +16,7 @@ from farspan.arrays import Array
 from farspan.dataflow.parts import Parts
 from farspan.dataflow.site import Arrays, Site, Take, nothing, whole
 from farspan.kernels import products
+from farspan.kernels.logs import log1p
 from farspan.kernels.tally import add_sizes
 
 _PIECE_ENTRIES = 2**19  # with fewer, threads would wait for the interpreter
@@ -24,6 +25,9 @@ Entries = tuple[Array, Array, Array]
 """The indptr, indices and values of CSR rows."""
 Map = Callable[[Array], Array]
 """A function of each of some float64 values."""
+
+VALUE_MAPS: dict[str, Map] = {"log1p": log1p, "binary": lambda values: 1.0 * (values != 0)}
+"""By `Weighting.values`. Raw values need none."""
 
 
 def single(values: Array) -> Array:

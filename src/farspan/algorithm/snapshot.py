@@ -11,7 +11,7 @@ from farspan.algorithm.columns import Columns
 from farspan.algorithm.job import Job, Shard, Source
 from farspan.algorithm.lasting import Lasting, Raw
 from farspan.algorithm.layout import BUILD_BYTES_PER_ENTRY, shard_count
-from farspan.algorithm.matrix import Entries, Matrix, single
+from farspan.algorithm.matrix import VALUE_MAPS, Entries, Matrix, single
 from farspan.algorithm.pooling import Pooling
 from farspan.algorithm.rows import Rows
 from farspan.arrays import Array
@@ -23,7 +23,7 @@ from farspan.dataflow.site import Arrays, Site
 from farspan.errors import BadInput, Refused
 from farspan.kernels import products
 from farspan.kernels.rows import rewrite
-from farspan.weighting import check_values, divisors, transformed
+from farspan.weighting import check_values, divisors
 
 PLAIN_OCTAVES = 30  # values whose scale is within this many of 1 are multiplied as they are
 # How many more shards fit into memory at once, as no other kind of task claims its half meanwhile.
@@ -155,7 +155,7 @@ class Snapshot:
         """As the model weighs them. `idf` must be set, if it has one."""
         how, matrix = self._job.model.weighting, replace(raw, name="idf", item_factors=self.idf)
         if how.values != "raw":
-            matrix = matrix.mapped(how.values, partial(transformed, weighting=how))
+            matrix = matrix.mapped(how.values, VALUE_MAPS[how.values])
         if how.row_norm == "none":
             return matrix
         sizes = matrix.sizes

@@ -11,7 +11,7 @@ from functools import partial
 import numpy as np
 
 from farspan.algorithm import moments
-from farspan.algorithm.matrix import Matrix
+from farspan.algorithm.matrix import VALUE_MAPS, Matrix
 from farspan.arrays import Array
 from farspan.codec.multiples import narrowest
 from farspan.dataflow.parts import Parts, on_every_node
@@ -20,7 +20,7 @@ from farspan.kernels import products
 from farspan.kernels.tally import WORD_BITS, Tally, add_words
 from farspan.kernels.values import MOST_CODES
 from farspan.specs import Weighting
-from farspan.weighting import divisors, transformed
+from farspan.weighting import divisors
 
 
 class Tallies:
@@ -84,7 +84,7 @@ def _unit(weighting: Weighting) -> float:
     """A power of two, in which every weighted count fits a word."""
     if weighting.values != "log1p" and weighting.row_norm == "none":
         return 1.0
-    largest = transformed(np.array([MOST_CODES - 1], np.float64), weighting)
+    largest = VALUE_MAPS.get(weighting.values, np.copy)(np.array([MOST_CODES - 1.0]))
     if weighting.row_norm != "none":
         largest /= divisors(largest, weighting)
     return math.ldexp(1.0, math.frexp(largest[0] * (1 + 2**-20))[1] - WORD_BITS)

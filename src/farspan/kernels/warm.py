@@ -13,6 +13,7 @@ from farspan.kernels import (
     gaussian,
     integers,
     lengths,
+    logs,
     matmul,
     patch,
     products,
@@ -131,6 +132,7 @@ def _round() -> None:
 
 def _pass_over_entries() -> None:
     row, ones = np.arange(_SIDE, dtype=np.int32), np.ones(_SIDE, np.float32)
+    logs.log1p(ones)
     tally.by_band(row, ones, _SIDE, _SIDE)
     _, items, moved = tally.by_band(row, ones.astype(np.int8), _SIDE, _SIDE)
     tally.add_powers(items, moved, np.zeros((_SIDE, 3), np.int64))
