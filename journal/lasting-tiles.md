@@ -56,5 +56,5 @@ The copy also has 1.5 bytes an entry to read from the node's own disk, where sto
 
 ## Limits
 
-Shards of real values do not last, and neither does one with a count over 65,535. One such shard also puts its whole site on the slower tally.
+Shards of real values do not last, and neither does one with a count over 65,535. Beside such a shard, a job counts the others' tiles twice in its memory.
 A job for a second model saves the copy again, although nothing has changed. The rows' 20 bytes are outside the node's memory budget.

@@ -7,6 +7,7 @@ import pytest
 import scipy.sparse as sp
 
 from farspan.algorithm.matrix import Matrix, single
+from farspan.dataflow.parts import Parts
 from farspan.sim import inprocess
 from farspan.sim.inprocess import fit
 from farspan.specs import SolverSettings, Weighting
@@ -28,6 +29,8 @@ def rows_of(kind):
     x = long_rows(rng, ROWS, COLUMNS, 5).astype(np.float64)
     if kind == "large counts":
         x.data *= 13_107
+    elif kind == "mixed":
+        x.data[[0, -1]] = 70_000, 0.5
     elif kind == "real":
         x.data *= rng.uniform(0.5, 1, x.nnz)
     elif kind == "thin":
@@ -40,7 +43,8 @@ def rows_of(kind):
 @pytest.mark.parametrize(
     ("kind", "how"),
     [(kind, how) for kind in ("counts", "large counts", "real") for how in WEIGHTINGS]
-    + [("thin", WEIGHTINGS[3]), ("extreme", Weighting(idf=True, row_norm="unit"))],
+    + [("mixed", WEIGHTINGS[1]), ("mixed", WEIGHTINGS[3]), ("thin", WEIGHTINGS[3])]
+    + [("extreme", Weighting(idf=True, row_norm="unit"))],
 )
 def test_the_moments_and_components_are_those_of_the_weighted_rows(kind, how):
     x = rows_of(kind)
@@ -81,6 +85,21 @@ def test_items_that_almost_all_rows_have_leave_counts_in_place(value, is_rewritt
     best = np.linalg.eigvalsh(np.cov(x.T))[-K:].sum()
     assert (x @ result.components.T).var(axis=0, ddof=1).sum() > 0.999 * best
     assert abs(result.components[:, :3]).max() < 1e-3 and bool(rewrites) == is_rewritten
+
+
+def test_one_huge_count_leaves_the_other_shards_raw_tiles_in_the_cache(monkeypatch):
+    """They would not last otherwise."""
+    dropped, drop = [], Parts.drop
+
+    def noted(parts, units=None):
+        if parts.name == "tiles of 4 shards":
+            dropped.extend(units)
+        drop(parts, units)
+
+    monkeypatch.setattr(Parts, "drop", noted)
+    (x := rows_of("counts")).data[0] = 70_000
+    fit([x], K, SolverSettings(rounds=1), weighting=WEIGHTINGS[1])
+    assert len(dropped) == 1
 
 
 def test_rounding_to_single_precision_is_float32s_at_any_scale():

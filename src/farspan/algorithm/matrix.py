@@ -14,7 +14,7 @@ import numpy as np
 from farspan.algorithm.layout import Layout
 from farspan.arrays import Array
 from farspan.dataflow.parts import Parts
-from farspan.dataflow.site import Arrays, Site, Take, nothing, whole
+from farspan.dataflow.site import Arrays, Site, Stored, Take, nothing, whole
 from farspan.kernels import products
 from farspan.kernels.logs import log1p
 from farspan.kernels.tally import add_sizes
@@ -108,7 +108,7 @@ class Matrix:
         if not self.maps:
             return self.raw
         if self.counts:
-            return _WithTable(self.raw, self._table)
+            return _WithTable(self.raw, self.with_table)
 
         async def of_shard(shard: int) -> Arrays:
             raw = await self.raw(shard)
@@ -171,6 +171,10 @@ class Matrix:
             values = step(values)
         return values
 
+    def with_table(self, raw: Stored) -> Arrays:
+        """The tiles of f(V), from tiles of counts. It reads only their table."""
+        return products.mapped(raw, self._table)
+
     def _table(self, table: Array) -> Array:
         """`_f`, but at no cost for a table of counts, which runs from 0 to the largest."""
         if not self.counts:
@@ -183,8 +187,8 @@ class Matrix:
 
     def free(self, shards: list[int]) -> None:
         """Free V, which is read again if need be. Counts stay, as they are small and may last."""
-        if not self.counts:
-            self.raw.drop(shards)
+        stored = partial(self.site.peek, self.raw.name)
+        self.raw.drop([shard for shard in shards if not products.is_coded(stored(shard) or ())])
 
     def _parts(
         self,
@@ -199,17 +203,17 @@ class Matrix:
 class _WithTable(Parts):
     """Cached tiles of counts, as seen through a function of their values. It stores nothing."""
 
-    def __init__(self, raw: Parts, f: Map) -> None:
+    def __init__(self, raw: Parts, f: Take) -> None:
         vars(self).update(vars(raw))
         self._raw, self._f = raw, f
 
     async def __call__(self, unit: int) -> Arrays:
-        return products.mapped(await self._raw(unit), self._f)
+        return self._f(await self._raw(unit))
 
     async def here(self, unit: int, take: Take = whole) -> Arrays:
         if take is nothing:
             return await self._raw.here(unit, take)
-        return await self._raw.here(unit, lambda stored: take(products.mapped(stored, self._f)))
+        return await self._raw.here(unit, lambda stored: take(self._f(stored)))
 
     def drop(self, units: Iterable[int] | None = None) -> None:
         """The raw tiles stay."""

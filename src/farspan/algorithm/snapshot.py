@@ -48,7 +48,7 @@ class Snapshot:
         self._layout = job.layout
         self._source = source
         self._lasting = lasting
-        self._extreme = False  # whether any shard is
+        self._extreme = self._has_counts = False  # in any shard
         self.idf: Array | None = None
 
     async def load(self) -> tuple[Rows, Matrix]:
@@ -65,7 +65,7 @@ class Snapshot:
         pooled = await pooling.moments(matrix, size)
         if (rows := pooled.columns.rows) < 2:
             raise Refused(f"the snapshot has {rows} rows, and a variance needs 2 or more")
-        if matrix.counts:
+        if self._has_counts:
             pooled.columns.spare_mild_centring()
         return await self._rows(pooled.columns, matrix, size[0], pooling.shares(pooled)), matrix
 
@@ -92,6 +92,7 @@ class Snapshot:
         if lasting:
             lasting.keep_only(tiles.units, count)
         others, doubles, self._extreme = map(bool, facts[2:])
+        self._has_counts = bool(facts[2] < count)
         kind = self._task_bytes(count), not others, not doubles
         return Matrix(site, self._layout, "rows", tiles, *kind), facts[:2]
 

@@ -15,12 +15,14 @@ from farspan.algorithm.matrix import VALUE_MAPS, Matrix
 from farspan.arrays import Array
 from farspan.codec.multiples import narrowest
 from farspan.dataflow.parts import Parts, on_every_node
-from farspan.dataflow.site import Arrays
+from farspan.dataflow.site import Arrays, Stored
 from farspan.kernels import products
 from farspan.kernels.tally import WORD_BITS, Tally, add_words
 from farspan.kernels.values import MOST_CODES
 from farspan.specs import Weighting
 from farspan.weighting import divisors
+
+_WORDS = 4  # for each column, as in `add_words`
 
 
 class Tallies:
@@ -32,8 +34,7 @@ class Tallies:
         self._matrix = replace(matrix, item_factors=None)
         self._unit = _unit(weighting)
         self._parts = Parts(site, name, matrix.raw.holders, self._part, matrix.task_bytes, True)
-        own = self._own_words if matrix.counts else self._own_parts
-        self._by_node = on_every_node(site, f"own {name}", own)
+        self._by_node = on_every_node(site, f"own {name}", self._on_this_node)
 
     async def of(self, band: int) -> Tally:
         """That of all the site's rows."""
@@ -44,40 +45,60 @@ class Tallies:
         self._parts.drop()
 
     def _add_up(self, band: int, parts: list[Arrays]) -> Tally:
-        if self._matrix.counts:
-            own = moments.tally_of_words(np.array(parts, np.int64).sum(axis=0).T, self._unit)
-        else:
-            own = moments.site_tally(parts)
+        words = [np.array(part[:_WORDS], np.int64) for part in parts if len(part[0])]
+        tallies = [moments.tally_of_words(np.sum(words, axis=0).T, self._unit)] if words else []
+        if others := [part[_WORDS:] for part in parts if part[_WORDS:]]:
+            tallies.append(moments.site_tally(others))
+        own = moments.merged(tallies)
         if self._item_factors is None:
             return own
         factors = self._item_factors[self._layout.band(band)].astype(np.float64)
         return Tally(own.entries, own.total * factors, own.spread * factors * factors)
 
     async def _part(self, shard: int) -> Arrays:
+        """Nothing for a shard of counts."""
+        if await self._matrix.raw.here(shard, _mark_of_counts):
+            return []
         make, layout = await self._matrix.entries(shard), self._layout
         return await self._site.compute(
             lambda: moments.shard_part(*make(), layout.columns, layout.band_width)
         )
 
-    async def _own_parts(self, band: int) -> Arrays:
-        span = self._layout.band(band)
-        parts = await self._parts.local(partial(moments.band_of, band, span))
-        own = dict(zip(self._parts.units, parts, strict=True))
-        return await self._site.compute(moments.band_part, own, span)
+    async def _on_this_node(self, band: int) -> Arrays:
+        """The `_WORDS` sums of its counts, which may be empty, and any others' `band_part`."""
+        span, shards, others = self._layout.band(band), self._parts.units, {}
+        if not self._matrix.counts:
+            parts = await self._parts.local(
+                lambda own: moments.band_of(band, span, own) if own else []
+            )
+            others = {shard: part for shard, part in zip(shards, parts, strict=True) if part}
+        counts = [shard for shard in shards if shard not in others]
+        words = await self._words(band, counts) if counts else [np.empty(0, np.int8)] * _WORDS
+        return [
+            *words,
+            *(await self._site.compute(moments.band_part, others, span) if others else []),
+        ]
 
-    async def _own_words(self, band: int) -> Arrays:
+    async def _words(self, band: int, shards: list[int]) -> Arrays:
         site, matrix, span = self._site, self._matrix, self._layout.band(band)
 
         async def of_some(first: int) -> Array:
             sums = np.zeros((span.stop - span.start, 4), np.int64)
-            for shard in matrix.raw.units[first::groups]:
-                tiles = await matrix.tiles.here(shard, partial(products.some_columns, span))
-                await site.compute(add_words, tiles, self._unit, await matrix.r(shard), sums)
+            for shard in shards[first::groups]:
+                tiles = await matrix.raw.here(shard, partial(products.some_columns, span))
+                await site.compute(
+                    add_words, matrix.with_table(tiles), self._unit, await matrix.r(shard), sums
+                )
             return sums
 
-        groups = max(1, min(len(matrix.raw.units), -(-2 * site.tasks // self._layout.bands)))
+        groups = min(len(shards), -(-2 * site.tasks // self._layout.bands))
         first, *others = await site.each(range(groups), of_some)
         return await site.compute(lambda: list(map(narrowest, sum(others, first).T)))
+
+
+def _mark_of_counts(tiles: Stored) -> Arrays:
+    """A `Take` that is empty for other tiles."""
+    return [np.empty(0)] * products.is_counts(tiles)
 
 
 def _unit(weighting: Weighting) -> float:
