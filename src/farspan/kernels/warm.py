@@ -13,6 +13,7 @@ from farspan.kernels import (
     gaussian,
     integers,
     lengths,
+    lines,
     logs,
     matmul,
     patch,
@@ -175,4 +176,19 @@ def _bound_entries() -> None:
         bounds.add_ranges(piece, weights, np.zeros((_SIDE, 2)))
 
 
-_PASSES = _bound_rows, _bound_entries, _pass_over_entries, _pass_over_matrices, _round
+def _pass_over_lines() -> None:
+    a, one = np.ones((1, 1), np.float32), np.ones(1)
+    noise = lines.Noise(one, lines.peaks(a, 0), one, lines.weighted_squares(a, one))
+    lines.sharpen(lines.shrunk(a, a, lines.projections(a, a), 1))
+    surprises = lines.surprises(a, one, noise.means(), noise)
+    lines.blended(lines.scaled(a, one, one, more=1), a, surprises, one, noise)
+
+
+_PASSES = (
+    _bound_rows,
+    _bound_entries,
+    _pass_over_entries,
+    _pass_over_matrices,
+    _pass_over_lines,
+    _round,
+)

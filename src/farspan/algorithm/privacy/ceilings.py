@@ -10,13 +10,14 @@ import math
 
 import numpy as np
 
-from farspan.algorithm.privacy.bounded import row_lengths
-from farspan.algorithm.privacy.lookout import PROBES, Probes
-from farspan.algorithm.privacy.passes import Frame
+from farspan.algorithm.privacy.bounded import times
+from farspan.algorithm.privacy.lookout import Probes
 from farspan.algorithm.privacy.price import Price
 from farspan.algorithm.privacy.strips import Strips
 from farspan.arrays import Array, reciprocal
+from farspan.concurrency import both
 from farspan.dataflow.blocks import Block, combine, inner, mapped
+from farspan.kernels.lines import projections, weighted_squares
 from farspan.specs import MIN_RELIABILITY
 
 # The bins of a line's square, which is at most 1. Four of them make an octave.
@@ -24,41 +25,44 @@ _SQUARES = np.cumprod(np.full(320, math.sqrt(math.sqrt(0.5))))[::-1]
 
 
 async def lowered(
-    strips: Strips, probes: Probes, frame: Frame, ratings: Block, check: Price
+    strips: Strips, probes: Probes, w: Block, values: Array, ratings: Block, check: Price
 ) -> Block:
     """The `ratings` under three ceilings, which leave every resolved item resolved.
 
     They are the line's share of signal, that of the components in which it lies, and what would
-    remain of it if the components had their due of the spares.
+    remain of it if the components had their due of the spares. `w` has both, with those `values`.
     """
     k = strips.k
-    errors = _errors(check, *np.split(frame.values, [k]))
+    errors = _errors(check, *np.split(values, [k]))
 
     def squares(w: Array) -> Array:
-        return np.square(w[:, :k], dtype=np.float64)
+        return weighted_squares(w, np.ones(k))
 
     def census(_: int, w: Array) -> Array:
-        lines = squares(w).sum(axis=1)
+        lines = squares(w)
         return np.bincount(np.searchsorted(_SQUARES[:-1], lines), lines, len(_SQUARES))
 
     def products(_: int, w: Array, signs: Array) -> Array:
-        """Of the frame and the lines that may be all error, with the frame and the probes."""
-        doubtful = w[:, :k] * _error_shares(squares(w).sum(axis=1), level)[:, None]
-        return inner(np.hstack([w, doubtful], dtype="f4"), np.hstack([w, signs], dtype="f4"))
+        """Of the probes outside the frame, with the lines that may be all error."""
+        outside = signs - combine([lambda: w], along)
+        return inner(times(outside, _error_shares(squares(w), level)), w)
 
     def capped(_: int, w: Array, own: Array) -> Array:
-        lines = (each := squares(w)).sum(axis=1)
-        false = each * (false_share * _error_shares(lines, level))[:, None]
-        of_line, of_components = np.minimum(false, errors).sum(axis=1), (each * errors).sum(axis=1)
-        ceilings = 1 - np.maximum(of_line, of_components) * reciprocal(lines)
-        turned = combine([lambda: w], np.vstack([np.eye(k), check.turns]))
-        ceilings = np.minimum(ceilings, _remaining(w[:, :k], turned))
+        lines, false = squares(w), np.square(w[:, :k])
+        false *= (false_share * _error_shares(lines, level)).astype(np.float32)[:, None]
+        of_line = np.minimum(false, errors.astype(np.float32), out=false).sum(axis=1)
+        ceilings = 1 - np.maximum(of_line, weighted_squares(w, errors)) * reciprocal(lines)
+        turned = w[:, :k] + (combine([lambda: w[:, k:]], check.turns) if check.turns.size else 0)
+        ceilings = np.minimum(ceilings, _remaining(w[:, :k], lines, turned))
         return np.asarray(np.minimum(own, ceilings.clip(MIN_RELIABILITY)[:, None]), np.float32)
 
-    level = _level(await strips.sum(census, frame.w), errors.sum())
-    doubtful = _outside(await strips.sum(products, frame.w, probes.w))
+    sums, along = await both(
+        strips.sum(census, w), strips.sum(lambda _, w, signs: inner(w, signs), w, probes.w)
+    )
+    level = _level(sums, errors.sum())
+    doubtful = (await strips.sum(products, w, probes.w))[:, :k]
     false_share = _false_share(doubtful, check.sketch * check.slopes)
-    return mapped(1, capped, frame.w, ratings)
+    return mapped(1, capped, w, ratings)
 
 
 def _errors(check: Price, values: Array, spares: Array) -> Array:
@@ -79,11 +83,12 @@ def _errors(check: Price, values: Array, spares: Array) -> Array:
     return np.asarray(np.minimum(sines, missed * reciprocal(gaps)))
 
 
-def _remaining(lines: Array, turned: Array) -> Array:
+def _remaining(lines: Array, squares: Array, turned: Array) -> Array:
     """Each line's cosine with its `turned` self, times the share of its length that it keeps."""
-    lengths = row_lengths(lines)
-    longer = np.maximum(lengths, row_lengths(turned))
-    return np.asarray((lines * turned).sum(axis=1) * reciprocal(lengths * longer))
+    multiples, _, turned_squares = projections(turned, lines)
+    return np.asarray(
+        multiples * np.sqrt(squares * reciprocal(np.maximum(squares, turned_squares)))
+    )
 
 
 def _error_shares(squares: Array, level: Array) -> Array:
@@ -95,13 +100,6 @@ def _level(sums: Array, error: float) -> Array:
     """The least at which the lines hold that squared error. `sums` are their squares, by bin."""
     held = (sums * _error_shares(_SQUARES, _SQUARES[:-1, None])).sum(axis=1)
     return np.asarray(_SQUARES[np.searchsorted(held, error)])
-
-
-def _outside(products: Array) -> Array:
-    """What the doubtful lines have outside the frame, on the probes: a column for a component."""
-    on_frame, on_probes = np.split(products, [-PROBES], axis=1)
-    m = on_frame.shape[1]
-    return np.asarray((on_probes[m:] - on_frame[m:] @ on_probes[:m]).T)
 
 
 def _false_share(doubtful: Array, steps: Array) -> float:

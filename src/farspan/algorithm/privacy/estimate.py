@@ -20,6 +20,8 @@ from farspan.algorithm.probes import random_bytes
 from farspan.arrays import Array, reciprocal
 from farspan.codec.matrices import mirrored
 from farspan.dataflow.blocks import Block, Deferred, combine, inner, mapped, mixed
+from farspan.kernels.dense import column_squares
+from farspan.kernels.lines import Noise, blended, surprises, weighted_squares
 
 _DEPENDENT = 1e-5  # of a direction's square: the least that must lie outside the earlier ones
 _SHIFT = 0.5  # of the weakest value: the most that an item's own spread lengthens its step by
@@ -89,7 +91,8 @@ def beside_noise(mix: Array, old: Array, new: Array) -> Array:
 
 
 def _mean_squares(strips: Strips, lines: Array, values: Array) -> Array:
-    return np.asarray(np.square(lines, dtype=np.float64) @ (values / strips.n) / len(values))
+    """Of as many columns as there are `values`."""
+    return weighted_squares(lines, values / (strips.n * len(values)))
 
 
 def orthonormal(overlap: Array) -> Array:
@@ -116,8 +119,8 @@ async def framed(
     scores then cancel in a long step, where they would grow from pass to pass.
     """
     blocks, m = [frame.w for frame in (against, base) if frame] + [w], w.width
-    overlap = mirrored(await strips.sum(_overlap, *blocks))
-    mix = orthonormal(overlap[-m:, -m:] if base else overlap)[:, -m:]
+    overlap, compute = mirrored(await strips.sum(_overlap, *blocks)), strips.site.compute
+    mix = (await compute(orthonormal, overlap[-m:, -m:] if base else overlap))[:, -m:]
     least = max(values.max() / _WIDE_RANGE, 2 * _FLOORS[0] * values[: strips.k].mean())
     fine = strips.rows.layout.small or values.min() < least
     along = overlap[:m, m:] @ mix if base else np.zeros((0, m))
@@ -125,14 +128,14 @@ async def framed(
     frame = Frame([rounded], [scores], np.eye(m), values)
     if base:
         frame = Frame([base.w, rounded], [base.z, scores], np.vstack([along, frame.mix]), values)
-    again = orthonormal(mirrored(await strips.sum(_overlap, frame.w)))
-    return frame._replace(mix=frame.mix @ again), mix
+    overlap = mirrored(await strips.sum(_overlap, frame.w if base else rounded))
+    return frame._replace(mix=frame.mix @ await compute(orthonormal, overlap)), mix
 
 
 def _random(strips: Strips, width: int, strip: int) -> Array:
     """Directions of about unit length, which favour the widest items."""
     signs = random_bytes((len(strips.places(strip)), width), 5, strip) >> 7 | 1
-    return np.asarray(signs * strips.of(strips.favour, strip)[:, None], np.float32)
+    return np.asarray(signs * strips.of(strips.favour, strip)[:, None].astype(np.float32))
 
 
 async def fresh(strips: Strips, w: Block) -> Estimate:
@@ -184,8 +187,8 @@ async def inherited(strips: Strips) -> Estimate:
         mass, news = strips.of(items.mass, strip), strips.of(items.news, strip)
         gained = news * (news > items.noise) * reciprocal(np.maximum(mass - news, news))
         table[:, -1] *= np.square(1 + gained)
-        table[:, -1] += np.square(gained) * _mean_squares(strips, table[:, :-1], values)
-        table[:, :-1] *= (left * (1 + gained))[:, None]
+        table[:, -1] += np.square(gained) * _mean_squares(strips, table, values)
+        table[:, :-1] *= (left * (1 + gained))[:, None].astype(np.float32)
         table[:, :-1] += _SEED * _random(strips, strips.m, strip)
         return table
 
@@ -215,8 +218,9 @@ async def stepped(
     product = await passes.product(strips, frame, dose)
 
     def sums(strip: int, w: Array, rest: Array) -> Array:
-        each = np.column_stack([product.variances(strip), strips.of(strips.spreads, strip)])
-        return np.vstack([inner(w, rest.astype(np.float32)), each.T @ np.square(w)])
+        each = product.variances(strip)[:, 0], strips.of(strips.spreads, strip)
+        squares = [column_squares(w, np.sqrt(weights)) for weights in each]
+        return np.vstack([inner(w, rest.astype(np.float32)), *squares])
 
     along, (blur,), (chance,) = np.split(await strips.sum(sums, frame.w, product.rest), [m, m + 1])
     product.rest.drop()
@@ -242,45 +246,55 @@ async def stepped(
     capped, noise = values * product.kept, np.square(units) @ np.square(turn)
     values = values if turning else frame.values
 
-    def steps(strip: int) -> Array:
-        shift = np.minimum(strips.of(strips.spreads, strip) * product.kept, _SHIFT * capped.min())
-        return np.asarray(1 / (capped - shift[:, None]), np.float32)
+    def noise_of(strip: int) -> Noise:
+        """Of the view. An item's own spread lengthens its step, and so its noise."""
+        shifts = np.minimum(strips.of(strips.spreads, strip) * product.kept, _SHIFT * capped.min())
+        return Noise(product.variances(strip)[:, 0], shifts, noise * values / n, capped)
 
-    def news(strip: int, w: Array, rest: Array, table: Array) -> Array:
+    def news(strip: int, w: Array, inside: Array, rest: Array, table: Array) -> Array:
         """The loadings that the pass shows, less the evidence so far."""
-        outside = rest.astype(np.float32) - combine([lambda: w], along)
-        view = combine([lambda: outside], units[:, None] * turn) * steps(strip)
-        return np.asarray(view + combine([lambda: w], turn) - table[:, :-1])
+        outside = np.subtract(rest, inside, dtype=np.float32)
+        if turning:
+            view = combine([lambda: outside], units[:, None] * turn)
+        else:
+            view = np.multiply(outside, units.astype(np.float32), out=outside)
+        view /= capped.astype(np.float32) - noise_of(strip).shifts[:, None].astype(np.float32)
+        view += w
+        return np.asarray(np.subtract(view, table[:, :-1], out=view))
 
-    def compared(strip: int, news: Array, table: Array) -> tuple[Array, Array, Array, Array]:
-        """The variances of the evidence and of the view, and each line's news over both."""
-        known = table[:, -1:].astype(np.float64) + state.UNKNOWN * forget
-        blur = product.variances(strip) * np.square(steps(strip)) * (noise * values / n)
+    def compare(strip: int, news: Array, table: Array) -> Array:
+        """The evidence's variance, and the news over that and the view's. Also its square."""
+        known, own = table[:, -1].astype(np.float64) + state.UNKNOWN * forget, noise_of(strip)
         if old.stale:
             drift = CHURN * np.minimum(strips.of(strips.spreads, strip), values[0]) / (n * n)
-            known += _lag(drift, blur.mean(axis=1))[:, None]
-        ratios = (np.square(news) * (values / n) / (known + blur)).mean(axis=1)
-        return known, blur, ratios, strips.of(strips.groups, strip)
+            known += _lag(drift, own.means())
+        squares = _mean_squares(strips, news, values[:judged])
+        return np.column_stack([known, surprises(news, values / n, known, own), squares])
 
-    def blended(strip: int, news: Array, table: Array) -> Array:
-        known, blur, ratios, groups = compared(strip, news, table)
-        gains = shrink.gains(moves.share(ratios, groups)[:, None], known, blur)
-        left = np.square(1 - gains) * table[:, -1:] + np.square(gains) * blur
-        return np.hstack(
-            [table[:, :-1] + gains * news, left.mean(axis=1, keepdims=True)], dtype=np.float32
-        )
+    def census(strip: int, compared: Array) -> Array:
+        return shrink.census(compared[:, 1], strips.of(strips.groups, strip))
 
-    def moved(strip: int, news: Array, table: Array, _: Array) -> Array:
-        squares = _mean_squares(strips, news[:, :judged], values[:judged])
-        return np.array([squares @ moves.share(*compared(strip, news, table)[2:])])
+    def shares(strip: int, compared: Array) -> Array:
+        return moves.share(compared[:, 1], strips.of(strips.groups, strip))
 
-    before = mixed([old.table], beside_noise(turn, frame.values, values)) if turning else old.table
-    view = strips.kept(mapped(m, news, frame.w, product.rest, before))
-    counts = await strips.sum(lambda *a: shrink.census(*compared(*a)[2:]), view, before)
+    def blend(strip: int, table: Array, news: Array, compared: Array) -> Array:
+        return blended(table, news, shares(strip, compared), compared[:, 0], noise_of(strip))
+
+    def moved(strip: int, compared: Array, _: Array) -> Array:
+        return np.array([compared[:, 2] @ shares(strip, compared)])
+
+    before = old.table
+    if turning:
+        before = strips.kept(mixed([before], beside_noise(turn, frame.values, values)))
+    view = strips.kept(mapped(m, news, frame.times(turn), frame.times(along), product.rest, before))
+    compared = strips.kept(mapped(3, compare, view, before))
+    counts = await strips.sum(census, compared)
+    if turning:
+        old.table.drop()
     moves = await strips.site.compute(shrink.Posterior.of, counts, m, True)
-    table = strips.kept(mapped(m + 1, blended, view, before))
-    (squares,) = await strips.sum(moved, view, before, table)
-    for each in view, old.table:
+    table = strips.kept(mapped(m + 1, blend, before, view, compared))
+    (squares,) = await strips.sum(moved, compared, table)
+    for each in view, compared, before:
         each.drop()
     unfloored = np.where(values > values.min(), values, np.minimum(unfloored, values))
     return Step(table, values, float(squares * n / values[:judged].mean()), product.cost, unfloored)
@@ -296,7 +310,7 @@ async def accelerated(
     """
     frames, m = [new.frame, *earlier], len(new.frame.values)
     blocks = [frame.w for frame in frames]
-    axes = orthonormal(mirrored(await strips.sum(_overlap, *blocks)))
+    axes = await strips.site.compute(orthonormal, mirrored(await strips.sum(_overlap, *blocks)))
     values = np.pad(new.frame.values, (0, len(axes) - m), "edge")
     both = Frame(blocks, [frame.z for frame in frames], axes, values)
     found = await gram.ritz(strips, both, m, exposure)
@@ -321,8 +335,10 @@ async def settled(strips: Strips, step: Step, last: bool, base: Frame | None = N
     unfloored = values if step.unfloored is None else step.unfloored
 
     def rescaled(_: int, table: Array, shrunk: Array, w: Array) -> Array:
-        evidence = w / excess + combine([lambda: table[:, :-1] - shrunk[:, :-1]], mix)
-        return np.column_stack([evidence, table[:, -1] * factor]).astype(np.float32)
+        new = np.empty_like(table)
+        np.add(w, combine([lambda: table[:, :-1] - shrunk[:, :-1]], mix), out=new[:, :-1])
+        new[:, -1] = table[:, -1] * factor
+        return new
 
     both = await rated(strips, step.table, values, unfloored, last)
     frame, mix = await framed(strips, mapped(m, lambda _, a: a[:, :-1], both), values, None, base)
@@ -330,7 +346,7 @@ async def settled(strips: Strips, step: Step, last: bool, base: Frame | None = N
     excess = (np.sqrt(np.square(mix[-m:]).sum(axis=0)) / _MOST_MAGNIFIED).clip(1)
     mix = mix[-m:] / excess
     factor = float(np.median(np.square(mix.diagonal()))) or 1
-    table = strips.kept(mapped(m + 1, rescaled, step.table, both, frame.w))
+    table = strips.kept(mapped(m + 1, rescaled, step.table, both, frame.times(np.diag(1 / excess))))
     ratings = strips.kept(mapped(1, lambda _, a: a[:, -1:].copy(), both))
     await strips.made(table, ratings)
     both.drop()

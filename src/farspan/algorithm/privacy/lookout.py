@@ -22,7 +22,7 @@ from farspan.algorithm.privacy.passes import Frame
 from farspan.algorithm.privacy.strips import Strips
 from farspan.algorithm.probes import fixed_probes
 from farspan.arrays import Array, reciprocal
-from farspan.dataflow.blocks import Block, inner, mapped, mixed
+from farspan.dataflow.blocks import Block, mapped, mixed
 from farspan.specs import Lookout
 
 PROBES = 60
@@ -46,12 +46,13 @@ class Probes:
     def __init__(self, strips: Strips) -> None:
         self._strips = strips
         signs = fixed_probes(strips.rows, "probes", PROBES)
-        self.w = mapped(PROBES, lambda s, a: a[strips.places(s)] / PROBES**0.5, signs.strips)
+        unit = np.float32(1 / math.sqrt(PROBES))
+        self.w = mapped(PROBES, lambda s, a: a[strips.places(s)] * unit, signs.strips)
         self.scores = strips.lines.muted(signs.scores, strips.survey.value_bound * strips.scale)
 
     async def along(self, frame: Frame) -> Array:
         """The frame's directions on the probes, each in a line."""
-        return await self._strips.sum(lambda _, w, p: inner(w, p.astype("f4")), frame.w, self.w)
+        return await frame.inner(self._strips, self.w)
 
     async def outside(self, frame: Frame) -> Block:
         """The scores of what each row has outside the frame."""

@@ -15,7 +15,7 @@ from farspan.algorithm.privacy.histograms import Histogram, histograms
 from farspan.algorithm.privacy.release import Route
 from farspan.algorithm.privacy.strips import Strips
 from farspan.arrays import Array
-from farspan.dataflow.blocks import Block, combine, mapped, mixed
+from farspan.dataflow.blocks import Block, combine, inner, mapped, mixed
 
 # About the cost of a cap, over the square of the share of the variance that it takes. It is more
 # where a usual item's spread nears the components. Where noise is loud, low caps recommend best.
@@ -51,6 +51,18 @@ class Frame(NamedTuple):
     def z(self) -> Block:
         """The rows' scores on them."""
         return mixed(self.scores, self.mix)
+
+    def times(self, mix: Array) -> Block:
+        """w @ mix, in one product."""
+        return mixed(self.strips, self.mix @ mix)
+
+    async def inner(self, strips: Strips, other: Block) -> Array:
+        """w' other, for a block over the strips, with no product for w itself."""
+
+        def term(_: int, other: Array, *parts: Array) -> Array:
+            return np.vstack([inner(each, other.astype(np.float32, copy=False)) for each in parts])
+
+        return np.asarray(self.mix.T @ await strips.sum(term, other, *self.strips))
 
     def white(self, rows: int) -> Block:
         """The scores, over their deviations."""

@@ -11,7 +11,9 @@ from farspan.algorithm.privacy import shrink
 from farspan.algorithm.privacy.bounded import row_lengths
 from farspan.algorithm.privacy.strips import Strips
 from farspan.arrays import Array, reciprocal
+from farspan.concurrency import both
 from farspan.dataflow.blocks import Block, mapped
+from farspan.kernels.lines import peaks, scaled, weighted_squares
 from farspan.specs import MIN_RELIABILITY
 
 _MOST_GUIDES = 1024
@@ -51,18 +53,23 @@ async def rated(strips: Strips, table: Block, values: Array, unfloored: Array, l
     """
     k, m, deviations = strips.k, len(values), np.sqrt(values / strips.n)
 
+    def noises(table: Array) -> Array:
+        return np.sqrt(table[:, -1].clip(1e-37), dtype=np.float64)
+
     def white(table: Array) -> Array:
         """In units of the noise."""
-        return np.asarray(table[:, :-1] * deviations / np.sqrt(table[:, -1:].clip(1e-37)))
+        return scaled(table, 1 / noises(table), deviations)
 
-    def ratios(strip: int, lines: Array) -> tuple[Array, Array]:
-        return np.square(row_lengths(lines)) / lines.shape[1], strips.of(strips.groups, strip)
+    def ratios(strip: int, table: Array, width: int) -> tuple[Array, Array]:
+        """The mean squares of the white lines' first columns, and the lines' groups."""
+        squares = weighted_squares(table, np.square(deviations[:width]) / width)
+        return squares / np.square(noises(table)), strips.of(strips.groups, strip)
 
     def census(strip: int, table: Array) -> Array:
         """Of whole lines, their noise, their squares, and their parts in the components."""
-        whole = ratios(strip, lines := white(table))
+        whole = ratios(strip, table, m)
         noise = table[:, -1] * (table[:, -1] < values[0] / strips.n)  # but for unknown lines
-        each = whole, (*whole, noise), (*whole, noise * whole[0]), ratios(strip, lines[:, :k])
+        each = whole, (*whole, noise), (*whole, noise * whole[0]), ratios(strip, table, k)
         return np.array([shrink.census(*own) for own in each])
 
     def own(strip: int) -> tuple[Array, Array]:
@@ -76,25 +83,26 @@ async def rated(strips: Strips, table: Block, values: Array, unfloored: Array, l
         return np.asarray(found * reciprocal(row_lengths(found))[:, None])
 
     def signal(strip: int, table: Array) -> Array:
-        seen = ratios(strip, lines := white(table).astype(np.float32))
+        seen, lines = ratios(strip, table, m), white(table)
         found = shrink.denoised(lines, in_whole.share(*seen), guides, own(strip))
-        found *= np.sqrt(table[:, -1:].clip(1e-37)) / deviations
-        alone, squares = shrink.standing_out(lines), np.square(found[:, :k])
-        clear = np.maximum(in_whole.cosine(*seen), alone.max(axis=1)) > _CLEAR
-        cosines = in_components.cosine(*ratios(strip, lines[:, :k]))
-        cosines = np.maximum(cosines, alone[:, :k].max(axis=1))
-        ratings = cosines * (squares * agreements).sum(axis=1) * reciprocal(squares.sum(axis=1))
+        clear = np.maximum(in_whole.cosine(*seen), shrink.standing_out(peaks(lines, m))) > _CLEAR
+        cosines = in_components.cosine(*ratios(strip, table, k))
+        cosines = np.maximum(cosines, shrink.standing_out(peaks(lines, k)))
+        agreeing, whole = (weighted_squares(found, each / values[:k]) for each in (agreements, 1))
+        ratings = cosines * agreeing * reciprocal(whole)
         unused = strips.of(strips.items.unused, strip)
         mass, doubt = strips.of(strips.items.mass, strip), strips.of(strips.items.doubts, strip)
         counted = (mass > _COUNTED * doubt) | (not strips.job.layout.small)  # or it would not cross
         resolved = clear | ((cosines >= MIN_RELIABILITY) & ~unused)
         resolved &= ~strips.of(strips.items.gone, strip)
         ratings = ratings.clip(MIN_RELIABILITY, np.where(counted, 1, _UNCOUNTED)) * resolved
-        return np.column_stack([found * (resolved[:, None] | (not last)), ratings]).astype("f4")
+        found = scaled(found, noises(table) * (resolved | (not last)), 1 / deviations, more=1)
+        found[:, -1] = ratings
+        return found
 
     guiding = await strips.site.compute(_guiding, strips)
-    guides = await strips.sum(guides_in, table)
-    whole, noise, squares, components = await strips.sum(census, table)
+    guides, counts = await both(strips.sum(guides_in, table), strips.sum(census, table))
+    whole, noise, squares, components = counts
     in_whole = await strips.site.compute(shrink.Posterior.of, whole, m)
     in_components = await strips.site.compute(shrink.Posterior.of, components, k)
     errors = (in_whole.shares * noise).sum() / np.square(deviations[:k])

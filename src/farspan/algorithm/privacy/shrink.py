@@ -9,8 +9,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from farspan.arrays import Array, exp, log, reciprocal
+from farspan.arrays import Array, exp, log
 from farspan.dataflow.blocks import combine
+from farspan.kernels.lines import projections, sharpen, shrunk
 
 GROUPS = 24
 _STEPS, _LOWEST, _OCTAVES = 16, -5, 16  # of the bins of a line's mean square, over the noise's
@@ -21,8 +22,6 @@ _PLAIN, _SURE, _UNMODELLED = 0.3, 3, 0.01  # a share of signal, deviations, and 
 _LEAST_VALUE = 0.1
 _LEAST_SHARE = 1e-3  # of a line, so that no direction dies before the last pass
 _OUTSTANDING = 20  # a single value's square over its noise, from which it speaks for itself
-_SQUARINGS = 3  # a guide's weight goes with the eighth power of its likeness
-_UNLIKE = 0.1  # of the best guide's likeness. Lower powers would be subnormal, and slow.
 _BY_CHANCE = 8  # about the square of pure noise along the guides that are most like it
 _EMPTY_START, _EMPTY_LINES = 0.8, 1.0  # the fit begins with mostly noise, and adds a line of it
 
@@ -90,19 +89,16 @@ def denoised(lines: Array, shares: Array, guides: Array, own: tuple[Array, Array
     the length 1, show which way its signal points. What lies across that way is shrunk more.
     `shares` are those of signal in whole lines. `own` pairs the lines with the guides they are.
     """
-    likeness = combine([lambda: lines], guides.T).clip(0)
+    likeness = combine([lambda: lines], guides.T, "int16")
     likeness[own] = 0
-    likeness *= reciprocal(likeness.max(axis=1, keepdims=True))
-    likeness *= likeness > _UNLIKE
-    for _ in range(_SQUARINGS):
-        likeness *= likeness
-    way = combine([lambda: likeness], guides).astype(np.float64)
-    along = way * (way * lines).sum(axis=1, keepdims=True) / _squares(way)
-    across, width, shares = lines - along, lines.shape[1], shares[:, None].clip(_LEAST_SHARE)
-    most = np.sqrt(shares * _squares(lines) / _squares(along))
-    along *= np.minimum(1 - _BY_CHANCE / _squares(along), most).clip(shares)
-    kept = (1 - (width - min(_BY_CHANCE, width) / 2) / _squares(across)).clip(_LEAST_SHARE, shares)
-    return np.asarray(along + across * np.maximum(kept, standing_out(across)))
+    sharpen(likeness)
+    ways = combine([lambda: likeness], guides, "int16")
+    multiples, along, whole = projections(lines, ways)  # the last two are squares
+    along, across = along.clip(1e-30), (whole - along).clip(1e-30)
+    width, shares = lines.shape[1], shares.clip(_LEAST_SHARE)
+    of_way = np.minimum(1 - _BY_CHANCE / along, np.sqrt(shares * whole / along)).clip(shares)
+    of_rest = (1 - (width - min(_BY_CHANCE, width) / 2) / across).clip(_LEAST_SHARE, shares)
+    return shrunk(lines, ways, np.array([multiples, of_way, of_rest]), _OUTSTANDING)
 
 
 def standing_out(values: Array) -> Array:
@@ -111,10 +107,6 @@ def standing_out(values: Array) -> Array:
     An item that belongs to one direction has one large value, which its line would drown.
     """
     return np.asarray(1 - _OUTSTANDING / np.square(values, dtype=np.float64).clip(_OUTSTANDING))
-
-
-def _squares(lines: Array) -> Array:
-    return np.asarray(np.square(lines, dtype=np.float64).sum(axis=1, keepdims=True) + 1e-30)
 
 
 def shares(ratios: Array, groups: Array) -> Array:

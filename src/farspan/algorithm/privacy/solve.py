@@ -12,7 +12,7 @@ from farspan.algorithm.privacy.price import Price
 from farspan.algorithm.privacy.strips import Strips
 from farspan.algorithm.publish import Components
 from farspan.arrays import Array
-from farspan.dataflow.blocks import Block, Deferred, inner, mapped, mixed
+from farspan.dataflow.blocks import Block, Deferred, mapped
 from farspan.specs import Privacy, Quality
 
 _KEPT_IN_FRAME = 0.5  # of a direction
@@ -53,7 +53,8 @@ async def _components(course: Course, found: Estimate, measured: Price) -> Compo
 
     along_parent = await _along_parent(course, found.frame) if job.has_parent else None
     count, mass = await strips.sum(resolved, found.ratings)
-    checked = await ceilings.lowered(strips, course.probes, frame, found.ratings, measured)
+    w = strips.kept(frame.w)
+    checked = await ceilings.lowered(strips, course.probes, w, values, found.ratings, measured)
     unseen = max(course.watch.unseen - float(values[:k].min()), 0)
     history = np.array(course.rounds)
     quality = Quality(
@@ -78,7 +79,7 @@ async def _components(course: Course, found: Estimate, measured: Price) -> Compo
         mu_squared=outlet.mu_squared,
     )
     return Components(
-        mixed(frame.strips, frame.mix[:, :k]),
+        mapped(k, lambda _, own: own[:, :k], w),
         values[:k],
         quality,
         trace=course.variances.trace,
@@ -102,7 +103,7 @@ async def _along_parent(course: Course, frame: Frame) -> Array:
         packed = await read_parent(strips.site, strips.job.layout, strips.source, strip)
         return lambda: np.nan_to_num(packed.loadings(strips.places(strip))).clip(-1, 1)
 
-    along = await strips.sum(lambda _, w, a: inner(w, a), frame.w, Block(width, old))
+    along = await frame.inner(strips, Block(width, old))
     most = (frame.values - frame.values[-1]) @ np.square(along) + frame.values[-1]
     exposure = min((outlet.most - outlet.planned) / 2, ENOUGH)
     if np.square(along).sum(axis=0).min() > _KEPT_IN_FRAME or exposure <= 0:
