@@ -106,7 +106,7 @@ class Watcher:
                 (gram, "ritz", awaiting, self._on_gram),
                 (price, "_products", awaiting, self._on_residuals),
                 (lookout.Probes, "outside", awaiting, self._on_outside),
-                (lookout.Probes, "gram", awaiting, self._on_probes),
+                (lookout.Probes, "grams", awaiting, self._on_probes),
                 (CodedSum, "residual", spying, self._on_coded_round),
             ]:
                 stack.enter_context(patch.object(owner, name, wrap(getattr(owner, name), spy)))

@@ -6,10 +6,7 @@ import pytest
 from farspan.accountant import epsilon_of
 from farspan.algorithm.privacy import release
 from farspan.algorithm.privacy.release import Outlet
-from farspan.codec.exact import pack
 from farspan.dataflow.local import LocalSite
-from farspan.dataflow.messages import Message
-from farspan.dataflow.site import Address
 from farspan.errors import Refused
 from farspan.kernels.products import lay_out
 from farspan.keystream import Key
@@ -145,20 +142,15 @@ def masks_of(secrets):
     return [Masks(key, list(map(public_key, keys)), place) for place, key in enumerate(keys)]
 
 
-def total(parts, bits, width):
-    messages = [Message(Address("masked", 0, 0, "a"), pack(part)) for part in parts]
-    return unmasked(messages, bits, width)
-
-
 def test_masks_cancel_only_all_together_and_follow_every_key_and_label():
     bits, zeros = np.full(ITEMS, 16), np.zeros((ITEMS, 1), np.int64)
     first, second, third = (
         [own.derive(label).covered(7, zeros, bits) for own in masks_of(secrets)]
         for secrets, label in (([0, 1, 2, 3], 0), ([0, 1, 2, 4], 0), ([0, 1, 2, 3], 1))
     )
-    assert not total(first, bits, 1).any()
+    assert not unmasked(first, bits, 1).any()
     for seen in first[1:2], first[1:3], [second[0], *first[1:]], [third[0], *first[1:]]:
-        assert np.std(total(seen, bits, 1)) == pytest.approx(2**16 / 12**0.5, rel=0.02)
+        assert np.std(unmasked(seen, bits, 1)) == pytest.approx(2**16 / 12**0.5, rel=0.02)
     with pytest.raises(Refused, match="malformed"):
         Masks(KEY, [public_key(KEY), bytes(32)], 0)
 
@@ -171,5 +163,5 @@ def test_masked_values_take_just_their_bits_and_add_up(most):
     other = rng.integers(-(2**40), 2**40, values.shape)
     each = zip(masks_of([0, 1]), (values - other, other), strict=True)
     parts = [masks.covered(0, own, bits) for masks, own in each]
-    assert np.array_equal(total(parts, bits, 7), values)
+    assert np.array_equal(unmasked(parts, bits, 7), values)
     assert len(parts[0]) <= bits.sum() * 7 / 8 + most

@@ -29,6 +29,7 @@ from farspan.specs import COLD_ALLOWANCE, Allowance, Weighting
 from tests.privacy.test_price import ANY_COST, generated, with_bots
 
 ITEMS, K = 300, 4
+RELEASING = "small", "several", "release"
 USUAL = generated(6000, ITEMS, 8, sites=3)
 ONES = generated(6000, ITEMS, 8, sites=3, values="binary")
 YEARS = [sp.hstack([x[:, 1:], np.full((x.shape[0], 1), 2020.0)], "csr") for x in USUAL]
@@ -232,7 +233,7 @@ def test_they_reach_every_place_in_the_code_that_makes_one():
         (str(path), node.lineno)
         for path in Path(privacy.__file__).parent.glob("*.py")
         for node in ast.walk(ast.parse(path.read_text()))
-        if isinstance(node, ast.Call) and getattr(node.func, "attr", "") in ("small", "release")
+        if isinstance(node, ast.Call) and getattr(node.func, "attr", "") in RELEASING
     }
     stacks = [stack for job in JOBS for stack in first_run(job)[1].callers["site00"]]
     assert len(places) > 10 and not places.difference(*stacks)

@@ -12,7 +12,6 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
 from farspan.arrays import Array
-from farspan.dataflow.messages import Message
 from farspan.errors import Refused
 from farspan.keystream import Key, Label
 
@@ -47,17 +46,21 @@ class Masks:
         derived._pairs = [(key.derive(*labels), other) for key, other in self._pairs]
         return derived
 
-    def covered(self, part: int, integers: Array, bits: Array) -> Array:
-        """The low `bits[i]` bits of each masked integer in line i, one plane after another."""
-        order, counts, dtype = _planes(bits)
-        lines = integers[order].astype(dtype)
+    def covered(self, part: int, integers: Array, bits: Array, dropped: int = 0) -> Array:
+        """`bits[i]` bits of each masked integer in line i, one plane after another.
+
+        They lie above its lowest few, which are `dropped`. Those go only after the masks are on,
+        so how a site's part was rounded shows nothing of that part.
+        """
+        order, counts, dtype = _planes(bits + dropped)
+        lines, counts = integers[order].astype(dtype), counts[dropped:]
         for key, other in self._pairs:
             mask = key.derive(part).integers(lines.shape, dtype)
             (np.add if self._place < other else np.subtract)(lines, mask, out=lines)
         planes = [np.zeros(0, np.uint8)]
         for bit, count in enumerate(counts):
             if not bit % 8:
-                byte = (lines[:count] >> bit).astype(np.uint8)
+                byte = (lines[:count] >> bit + dropped).astype(np.uint8)
             planes.append(np.packbits(byte[:count] & 1 << bit % 8))
         return np.concatenate(planes)
 
@@ -69,13 +72,17 @@ def _planes(bits: Array) -> tuple[Array, list[int], np.dtype[np.unsignedinteger]
     return np.argsort(-bits, kind="stable"), counts, np.min_scalar_type((1 << most) - 1)
 
 
-def unmasked(messages: Sequence[Message], bits: Array, width: int) -> Array:
+def covered_bytes(bits: Array, width: int) -> int:
+    """The length of what `covered` gives."""
+    return sum(-(-count * width // 8) for count in _planes(bits)[1])
+
+
+def unmasked(parts: Sequence[Array], bits: Array, width: int) -> Array:
     """The int64 total of what all sites have `covered`. One that needs more bits wraps around."""
     order, counts, dtype = _planes(bits)
     ends = np.cumsum([0, *(-(-count * width // 8) for count in counts)])
     total = np.zeros(len(bits) * width, dtype)
-    for message in messages:
-        (data,) = message.arrays(("u1", int(ends[-1])))
+    for data in parts:
         for low in range(0, len(counts), 8):
             byte = np.zeros(counts[low] * width, np.uint8)
             for bit, count in enumerate(counts[low : low + 8], low):

@@ -15,7 +15,7 @@ from farspan.algorithm.privacy.estimate import Estimate
 from farspan.algorithm.privacy.gram import Ritz
 from farspan.algorithm.privacy.lookout import Probes, exposure_to_see
 from farspan.algorithm.privacy.outside import Outside
-from farspan.algorithm.privacy.pace import Pace
+from farspan.algorithm.privacy.pace import CLEAR, Pace
 from farspan.algorithm.privacy.passes import Dose, Frame, flatness
 from farspan.algorithm.privacy.price import Price
 from farspan.algorithm.privacy.scouts import RISE, Watch, has_sunk
@@ -37,7 +37,7 @@ _WIDE = 0.005, 0
 _CROWDS = 0.01, 0
 _MOST_MERGE_NOISE = 0.3  # of the weakest spare, on a Gram matrix without a cap
 _WORTHWHILE_NOISE = 0.05  # the same, of a suspect that is worth scrambling the weakest directions
-_CHECK_SPARE = 0.9, 0.2  # the same, for a check that its noise leaves in doubt
+_CHECK_SPARE = 0.9, 0.5  # the same, for a check that its noise leaves in doubt
 _MOST_CHECK = 0.35
 _DOUBT = 3e-4, 8e-4  # about the cost, for which a check spends more
 
@@ -46,6 +46,9 @@ _FIRST_PASS = 0.03, 0.15  # of a first job's passes' exposure, and the same if n
 _LOUD_FORECAST, _LOUD, _LOUD_SPARES = 0.0033, 0.07, 8  # the first two are costs of the noise
 # From this last value over the kth, Rayleigh-Ritz also takes in the two earlier passes' directions.
 _FLAT, _GRAM = 0.75, 0.15  # the last is its share of a pass's exposure
+_LIGHT = 0.2  # of the exposure of the passes that are averaged: one that a large job rounds roughly
+_TURN = 0.3  # as `estimate.errors` takes it, after a first job's opening passes
+_NIGHTLY_TURN = 0.05  # the same in a night whose catalogue is as before
 _HORIZON = 10  # nights, over which a night's caps expect its noise to be averaged
 
 _CHANGED = 0.1  # of the spare exposure, for the pass of a night whose catalogue has changed
@@ -66,6 +69,7 @@ class Course:
         self.before = parent.quality.privacy_cost if parent else 0.0
         captured = sum(parent.explained_variance) if parent else 0.0
         self._captured = captured * strips.n * strips.scale * strips.scale or math.inf
+        self._has_same_items = self.warm and _catalogue_change(strips) <= self.job.settings.loss
         self.history: list[float] = []
         self.missed: float | None = None
         self._early_pass = 0.0  # the most for each pass before a second forecast, if one comes
@@ -89,7 +93,7 @@ class Course:
         left, look = max(left, _LEAST_LEFT * usual), self._usual(_LOOK)
         if self.warm:
             start = await estimate.inherited(strips)
-            if _catalogue_change(strips) > self.job.settings.loss:
+            if not self._has_same_items:
                 left += _CHANGED * max(self.spare - left, 0)
             else:  # the pass has little to learn, so the look comes first
                 wanted = exposure_to_see(strips, RISE * start.frame.values[strips.k - 1])
@@ -105,7 +109,9 @@ class Course:
         found, measured = await self.checked(found)
         if self.warm and self.is_dearer(measured):
             more = _SPARE * self.spare
-            found = await self.passes(found.floored(strips), self.pace(more, more / 4), False)
+            at_once = not self.job.layout.small and (self.missed or 0) < self.job.settings.loss
+            pace = self.pace(more, more if at_once else more / 4)
+            found = await self.passes(found.floored(strips), pace, False)
             found = await self.watch.searched(found, look, self.spare, True)
             boost = max(min(more / 4, _SPARE * self.spare) / self.reserve, 1)
             found, measured = await self.checked(found, boost)
@@ -138,16 +144,15 @@ class Course:
             round = len(self.history) + 1 - _OPENING[self.warm]
             name = f"opening pass {len(self.history) + 1}"
             strips.source.begin(*(("round", round) if round > 0 else (name, None)))
-            slack = 0 if self.job.layout.small else pace.moved / 4
             exposure, to_go = pace.exposure, forecast.PASSES - len(self.history)
             if self._early_pass and to_go > 0:
                 exposure = min(exposure, self._early_pass)
-            dose = Dose(exposure, pace.horizon, k, slack=slack)
+            dose = self._dose(old, pace, exposure)
             step = await estimate.stepped(strips, old, dose, turning, pace.is_opening)
             if self._early_pass and to_go == 1:
                 forecast.announce(strips, *forecast.second(strips, step, self.history[-1]), True)
             flat = max(flatness(step.values, k) / 2, 1)
-            last = pace.note(step.moved * flat, step.cost * flat, self.spare)
+            last = pace.note(step.moved * flat, step.cost * flat, self.spare, self._may_leap(step))
             strips.loud |= not self.warm and len(self.history) > 2 and step.cost > _LOUD
             self.history.append(float(step.values[:k].sum()))
             self.missed = pace.missed
@@ -164,6 +169,26 @@ class Course:
             old, earlier = new, earlier[:slow]
             if last:
                 return old
+
+    def _may_leap(self, step: estimate.Step) -> bool:
+        """Whether passes are dear, and each leaves little of the noise in its directions."""
+        strips = self.strips
+        chance = (math.sqrt(strips.usual_spread) + math.sqrt(strips.trace / strips.n)) ** 2
+        is_clear = chance < CLEAR * step.values[strips.k - 1]
+        return bool(is_clear and not strips.loud and not self.job.layout.small)
+
+    def _dose(self, old: Estimate, pace: Pace, exposure: float) -> Dose:
+        """A large job spares bytes where a pass has little weight, or little to change."""
+        dose = Dose(exposure, pace.horizon, self.strips.k)
+        if self.job.layout.small:
+            return dose
+        if self._has_same_items and old.stale:
+            dose = dose._replace(errors=estimate.errors(self.strips, old, _NIGHTLY_TURN))
+        elif not self.warm and self.rounds:
+            dose = dose._replace(errors=estimate.errors(self.strips, old, _TURN))
+        is_blind = not (self.warm or self.history or self.strips.loud)
+        rough = exposure < _LIGHT * pace.horizon
+        return dose._replace(slack=pace.moved / 4, rough=rough, bare=is_blind)
 
     def pace(self, exposure: float, first: float, opening: int = 0) -> Pace:
         """For passes that share an exposure. A night's are averaged with those of many others."""

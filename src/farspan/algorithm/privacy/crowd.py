@@ -9,13 +9,12 @@ journal/hidden-crowds.md has what it costs, and what a job that cannot afford it
 """
 
 import math
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
 from farspan.algorithm.privacy import bounded
-from farspan.algorithm.privacy.lookout import MOST_MU_SQUARED, Sight, released_gram
+from farspan.algorithm.privacy.lookout import MOST_MU_SQUARED, Sight, Sketch, released_grams
 from farspan.algorithm.privacy.outside import Outside, gain
 from farspan.algorithm.privacy.passes import Frame
 from farspan.algorithm.privacy.price import Price
@@ -131,7 +130,10 @@ class Room:
         """
         share = max(_AIM * min(self._harmless / self._blind, 1 / 2), self._ordinary)
         rows, longest = self._long_rows(share), self._strips.shape.longest
-        released = partial(released_gram, self._strips, rows, longest)
+
+        async def released(exposure: float) -> tuple[Array, float]:
+            return (await released_grams(self._strips, Sketch(rows, longest, exposure)))[0]
+
         most = min(spare / 2, self._most_exposure)
         first = min(self._needed() * (1 + _SHARPER * (suspected > self._harmless)), most)
         second = min(_SHARPER * first, most - first)

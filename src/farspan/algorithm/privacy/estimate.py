@@ -21,7 +21,7 @@ from farspan.arrays import Array, reciprocal
 from farspan.codec.matrices import mirrored
 from farspan.dataflow.blocks import Block, Deferred, combine, inner, mapped, mixed
 from farspan.kernels.dense import column_squares
-from farspan.kernels.lines import Noise, blended, surprises, weighted_squares
+from farspan.kernels.lines import Noise, blended, peaks, scaled, surprises, weighted_squares
 
 _DEPENDENT = 1e-5  # of a direction's square: the least that must lie outside the earlier ones
 _SHIFT = 0.5  # of the weakest value: the most that an item's own spread lengthens its step by
@@ -33,6 +33,9 @@ _USEFUL = 0.05  # of a value: the noise on a whole row of a Gram matrix
 _UNEVEN = 3  # the mean rise of the values over their median rise
 _MOST_MAGNIFIED = 3
 _FLOORS = 0.01, 0.4  # of the components' mean value, and of their least
+_TAILS = 4  # deviations of the noise in a line
+_USUAL = 3  # times a line's mean loading. Few are larger.
+_GROWTH = 4  # times such a larger one: the most that a pass may move it
 _SEED = 1e-4  # the length of the random part of an inherited direction
 
 
@@ -208,6 +211,23 @@ def _lag(drift: Array, noise: Array) -> Array:
     evidence: if it were counted as such, faint lines would fade from night to night.
     """
     return np.asarray((drift + np.sqrt(drift * (drift + noise))) / 2)
+
+
+def errors(strips: Strips, old: Estimate, turning: float) -> Block:
+    """As in `Dose`. That share of a line's largest loading may be `turning` to another direction.
+
+    A direction may also fade or grow, so each loading's own size counts too.
+    """
+    sizes = np.sqrt(old.frame.values * strips.n)
+
+    def of_values(_: int, table: Array) -> Array:
+        own = abs(scaled(table, np.ones(len(table)), sizes))
+        unknown = _TAILS * strips.n * np.sqrt(table[:, -1])
+        usual = np.maximum(turning * peaks(own, len(sizes)) + unknown, _USUAL * own.mean(axis=1))
+        usual = usual.astype(np.float32)[:, None]
+        return np.where(own > usual, np.float32(_GROWTH) * own, usual)
+
+    return mapped(len(sizes), of_values, old.table)
 
 
 async def stepped(

@@ -40,6 +40,14 @@ _SAME = 0.25  # a squared cosine on the probes, from which two spikes are one tr
 _FEWEST_ROWS = 10  # that make an eigenvalue beyond the edge, at a mu of 1
 
 
+class Sketch(NamedTuple):
+    """A vector for each row, up to that length, and the exposure of their Gram matrix."""
+
+    vectors: Block
+    length: float
+    exposure: float
+
+
 class Probes:
     """Random signs over the root of their number, the same in every job."""
 
@@ -60,19 +68,25 @@ class Probes:
         mix = np.vstack([np.eye(PROBES) / PROBES**0.5, -frame.mix @ along])
         return mixed([self.scores, *frame.scores], mix)
 
+    async def grams(self, *sketches: Sketch) -> list[tuple[Array, float]]:
+        """`released_grams`, of scores on the probes."""
+        return await released_grams(self._strips, *sketches)
+
     async def gram(self, scores: Block, length: float, exposure: float) -> tuple[Array, float]:
-        """Of scores up to that length, and the deviation of its noise off the diagonal."""
-        return await released_gram(self._strips, scores, length, exposure)
+        """One of those."""
+        return (await self.grams(Sketch(scores, length, exposure)))[0]
 
 
-async def released_gram(
-    strips: Strips, vectors: Block, length: float, exposure: float
-) -> tuple[Array, float]:
-    """As `Probes.gram`, of any vector for each row."""
-    sums = bounded.squares(strips.site, strips.name("sketch"), strips.shards, vectors, length)
-    exposure = min(exposure, MOST_MU_SQUARED / strips.outlet.breadth)
-    packed, deviation, _ = await strips.outlet.small("variance", sums, exposure)
-    return bounded.triangle(packed), deviation / math.sqrt(2)
+async def released_grams(strips: Strips, *sketches: Sketch) -> list[tuple[Array, float]]:
+    """Each one's Gram matrix, and the deviation of its noise off the diagonal."""
+
+    def planned(own: Sketch) -> tuple[bounded.Sum, float]:
+        name, most = strips.name("sketch"), MOST_MU_SQUARED / strips.outlet.breadth
+        sums = bounded.squares(strips.site, name, strips.shards, own.vectors, own.length)
+        return sums, min(own.exposure, most)
+
+    totals = await strips.outlet.several("variance", list(map(planned, sketches)))
+    return [(bounded.triangle(own.values), own.deviation / math.sqrt(2)) for own in totals]
 
 
 class Trend(NamedTuple):
@@ -209,11 +223,12 @@ async def look(
         return bounded.times(scores, np.sqrt(own))
 
     shares = _BAND_SHARES if old else _FIRST_SHARES
-    outside, released = await probes.outside(frame), []
+    outside, bands = await probes.outside(frame), []
     once = strips.kept(outside, strips.rows.shard_holders)
     for (low, high), share in zip(pairwise(edges), shares, strict=True):
         scores = mapped(PROBES, partial(within, low, high), once)
-        released.append(await probes.gram(scores, math.sqrt(high - low), share * exposure))
+        bands.append(Sketch(scores, math.sqrt(high - low), share * exposure))
+    released = await probes.grams(*bands)
     once.drop()
     grams, noises = map(np.array, zip(*released, strict=True))
     unit, earlier = strips.n * strips.scale**2, np.zeros_like(grams)

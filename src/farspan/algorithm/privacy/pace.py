@@ -2,6 +2,9 @@
 
 A pass can teach little while the directions are far off. So passes are cheap until the directions
 move less than their noise will cost, and then spend what is left.
+
+A large job does that in two *leaps*, if its components are clear of what chance gives a direction.
+A pass then leaves little of the noise in its directions, so more passes would gain almost nothing.
 """
 
 import numpy as np
@@ -9,10 +12,12 @@ import numpy as np
 from farspan.algorithm.privacy.release import Outlet
 from farspan.specs import MAX_PRIVACY_COST
 
-_MOST_EXPOSURE = 0.44  # of one pass, whose noise is then 1.5 caps
+_MOST_EXPOSURE = 0.44  # of a pass that is no leap
 _MOST_PASSES = 40
 _GROWTH = 1.15, 1.5  # of the exposure from pass to pass: while they move far, and then
 _RATES = 0.2, 0.85  # the least and most that a pass moves of what the last one did
+CLEAR = 0.5  # of the weakest component: the most that chance gives a direction, for passes to leap
+_FIRST_LEAP = 0.25  # of the exposure that is left
 _OPENED = 0.1  # about what the opening passes move
 _FAR, _WORTH = 4, 0.25  # times the noise's cost: what further passes may gain
 _DEAR = 0.2 * MAX_PRIVACY_COST  # a cost of noise, from which a first job spends more
@@ -32,6 +37,7 @@ class Pace:
         opening: int,
         count: int | None,
     ) -> None:
+        self._has_leapt = False
         self._outlet, self._loss, self._count, self._opening = outlet, loss, count, opening
         self._end, self._least, self._passes = (
             outlet.planned + whole,
@@ -48,11 +54,13 @@ class Pace:
         """Whether the passes so far had directions too poor for their views to be kept."""
         return 0 < self._opening >= self._passes
 
-    def note(self, moved: float, cost: float, spare: float) -> bool:
+    def note(self, moved: float, cost: float, spare: float, may_leap: bool) -> bool:
         """After a pass, as in `estimate.Step`. Returns whether that was the last."""
         if not self.is_opening:
             moved = max(moved, self.moved * _RATES[0] / 4)  # noise or rounding may hide it
             rate = float(np.clip(moved / (self.moved or np.inf), *_RATES))
+            if self._has_leapt:  # it shows moves that noise hid before, so their ratio is no rate
+                rate = min(rate, CLEAR)
             self.moved, self.missed = moved, moved * rate / (1 - rate)
             self.is_moving = self.missed > max(self._loss / 4, _WORTH * cost)
         self._passes += 1
@@ -63,10 +71,16 @@ class Pace:
         if self._may_extend and not far and cost > _DEAR:  # the nights will long rest on it
             more, self._may_extend = _MORE * max(spare - left, 0), False
             self._end, left = self._end + more, left + more
+        settled = not self.is_moving and cost < self._loss / 4
+        if settled or (self._has_leapt and not far and left < self._least):
+            return True
+        self._has_leapt = may_leap and not far and left >= self._least
+        if self._has_leapt:
+            self.exposure = left * (_FIRST_LEAP if _FIRST_LEAP * left > self.exposure else 1)
+            return False
         wanted = min(self.exposure * _GROWTH[not far], _MOST_EXPOSURE)
         passes = max(left // wanted, 3 if far else 1)
         self.exposure = min(left / passes if passes < 4 else wanted, _MOST_EXPOSURE)
         if self.exposure < self._least and self._opening and self.is_moving:
             self.exposure = min(_FURTHER * spare, _MOST_EXPOSURE)
-        settled = not self.is_moving and cost < self._loss / 4
-        return settled or self.exposure < self._least or self._passes == _MOST_PASSES
+        return self.exposure < self._least or self._passes == _MOST_PASSES

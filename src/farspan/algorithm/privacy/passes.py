@@ -15,7 +15,7 @@ from farspan.algorithm.privacy.histograms import Histogram, histograms
 from farspan.algorithm.privacy.release import Route
 from farspan.algorithm.privacy.strips import Strips
 from farspan.arrays import Array
-from farspan.dataflow.blocks import Block, combine, inner, mapped, mixed
+from farspan.dataflow.blocks import Block, inner, mapped, mixed
 
 # About the cost of a cap, over the square of the share of the variance that it takes. It is more
 # where a usual item's spread nears the components. Where noise is loud, low caps recommend best.
@@ -86,6 +86,9 @@ class Dose(NamedTuple):
     judged: int  # how many of the first directions matter
     slack: float = 0.0  # a share of the variance that the directions are likely to miss anyway
     cap: float | None = None  # on the white scores' parts, if the caller has picked one
+    errors: Block | None = None  # in a large job: about the most that each value of the rest may be
+    rough: bool = False  # as in `Route`
+    bare: bool = False  # whether the pass is not worth masks, however much noise they would save
 
 
 class Product(NamedTuple):
@@ -192,28 +195,41 @@ async def product(strips: Strips, frame: Frame, dose: Dose) -> Product:
         dear = (
             strips.noise_cost(bare * dose.exposure / dose.horizon, judged)[0] > _BULKY_CHEAP * loss
         )
-    masked = outlet.must_mask or (outlet.may_mask and dear)
+    masked = outlet.must_mask or (outlet.may_mask and dear and not dose.bare)
 
     sums, scores = strips.lines.capped(name, white, cap, shape.breadth, shape.least)
     longest = cap / shape.least
     summed = bounded.outer(site, f"centring of {name}", shards, strips.ones(), scores, (1, longest))
-    centring = await outlet.small("gram", summed, _SUMS * dose.exposure, masked)
     inside = np.diag(kept * np.sqrt(strips.n * values) / divisors)
-    own = inside / len(site.sites)
+    own, small = inside / len(site.sites), [(summed, _SUMS * dose.exposure)]
     if not masked:  # a site's own product is far from its even share, which would take more bits
         bounds = longest / 2, longest / 2
         gram = bounded.outer(site, f"gram of {name}", shards, white, scores, bounds)
-        total, _, own = await outlet.small("gram", gram, _INSIDE * dose.exposure, masked)
-        inside, own = (a * (np.sqrt(values / strips.n) * divisors)[:, None] for a in (total, own))
+        small.append((gram, _INSIDE * dose.exposure))
+    centring, *grams = await outlet.several("gram", small, masked)
+    for total, _, share in grams:
+        inside, own = (a * (np.sqrt(values / strips.n) * divisors)[:, None] for a in (total, share))
 
-    def forecast(strip: int, w: Array) -> Array:
+    def forecast(strip: int, along: Array) -> Array:
         centre = rows.columns.centre(strip)[strips.places(strip)]
-        return np.asarray(combine([lambda: w], own) + np.outer(centre, centring.share))
+        return np.asarray(along + np.outer(centre, centring.share))
 
-    def spans(strip: int, own: Array) -> Array:
+    def largest(strip: int) -> Array:
+        """A line's total, if all of its item's rows fill the cap in one direction."""
         mass = strips.of(strips.items.mass, strip).clip(0) + _TAILS * strips.items.noise
         count = np.minimum(mass * (strips.scale / shape.reach), strips.n * sums.scales(strip)[:, 0])
-        return np.asarray((count * cap + abs(own).max(axis=1) * len(site.sites))[:, None])
+        return np.asarray(count * cap)
+
+    def widest(strip: int, own: Array) -> Array:
+        return np.asarray((largest(strip) + abs(own).max(axis=1) * len(site.sites))[:, None])
+
+    def likely(strip: int, errors: Array) -> Array:
+        """Noise on the centring adds to those, and so may all of an item's new rows."""
+        more = abs(rows.columns.centre(strip)[strips.places(strip)]) * (_SURE * centring.deviation)
+        news = strips.of(strips.items.news, strip) * (strips.job.layout.inherited > 0)
+        more = more + news * (news > strips.items.noise) * (cap * strips.scale / shape.reach)
+        most = (2 * largest(strip)).astype(np.float32)
+        return np.asarray(np.minimum(errors, most[:, None]) + more.astype(np.float32)[:, None])
 
     def tolerated(strip: int) -> Array:
         even = _ROUNDING * max(loss, dose.slack) / strips.unshrunk_cost(1, judged)
@@ -221,9 +237,12 @@ async def product(strips: Strips, frame: Frame, dose: Dose) -> Product:
         errors = np.maximum(np.minimum(even, chance), even * (dose.slack > loss))
         return np.asarray(np.sqrt(errors * 12 / len(site.sites)))
 
-    known = mapped(width, forecast, frame.w)
-    step = 0.5 if rows.layout.small else 1.0
-    route = Route(rows.split, mapped(1, spans, known), known, tolerated, step)
+    known = mapped(width, forecast, frame.times(own))
+    route = Route(rows.split, mapped(1, widest, known), known, tolerated, rough=dose.rough)
+    if not rows.layout.small:
+        route = route._replace(coarse=True)
+    if dose.errors:
+        route = route._replace(spans=mapped(1, likely, dose.errors), tails=_SURE)
     exposure *= 1 - 1.5 * _CAPS - _SUMS - _INSIDE * (not masked)
     released = await outlet.release(
         "masked" if masked else "residual", sums, exposure, route, masked

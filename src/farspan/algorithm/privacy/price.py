@@ -147,16 +147,16 @@ async def _products(
 
     left, right = mapped(width, unit, others), mapped(k, weighted, white, others, sized)
     sums = bounded.outer(strips.site, f"sums of {name}", strips.shards, left, right, (1, cap))
-    products, deviation, _ = await outlet.small("variance", sums, mu_squared / outlet.breadth)
-    on_probes, on_spares = np.split(products * (units / kept), [PROBES])
-    seen = _Products(on_probes, on_spares, deviation * units / kept, kept, 0)
+    planned = [(sums, mu_squared / outlet.breadth)]
     if counting:
         cuts = mapped(1, cut, white, others, sized)
-        sums = bounded.vectors(strips.site, f"tail of {name}", strips.shards, cuts)
-        ((rows,),), deviation, _ = await outlet.small("variance", sums, counting)
-        seen = seen._replace(beyond=float(rows * most * (rows > deviation)))
+        tails = bounded.vectors(strips.site, f"tail of {name}", strips.shards, cuts)
+        planned.append((tails, counting))
+    (products, deviation, _), *counted = await outlet.several("variance", planned)
     both.drop()
-    return seen
+    on_probes, on_spares = np.split(products * (units / kept), [PROBES])
+    rows = sum(own.values.item() for own in counted if own.values.item() > own.deviation)
+    return _Products(on_probes, on_spares, deviation * units / kept, kept, rows * most)
 
 
 def _slopes(gaps: Array, squares: Array) -> Array:
@@ -275,7 +275,10 @@ def _again(strips: Strips, found: Found, probing: Probing, loss: _Loss, first: P
     """The exposure of a second release, or 0 if the first has left little doubt."""
     whole, before = float(found.frame.values[: strips.k].sum()) or 1.0, probing.before
     allowed = max(probing.doubt, _PRECISION * first.least)
-    exposure = 2 * probing.usual * loss.curable / (allowed * whole)
+    # On a flat spectrum, the model turns a residual's doubt into several times as much cost.
+    linear = ((1 + _DOUBT) * loss.doubt + loss.capped) / whole
+    magnified = max((first.cost - first.least) / (linear or 1), 1)
+    exposure = 2 * probing.usual * magnified * loss.curable / (allowed * whole)
     if first.cost < (1 - _DRIFT) * before - probing.doubt:  # perhaps only as the cap is lower
         exposure = max(exposure, 3 * _TAIL_MU_SQUARED / strips.outlet.breadth)
     elif first.cost < (1 + _DRIFT) * before + allowed:

@@ -54,7 +54,7 @@ async def rated(strips: Strips, table: Block, values: Array, unfloored: Array, l
     k, m, deviations = strips.k, len(values), np.sqrt(values / strips.n)
 
     def noises(table: Array) -> Array:
-        return np.sqrt(table[:, -1].clip(1e-37), dtype=np.float64)
+        return np.asarray(np.sqrt(table[:, -1].clip(1e-37), dtype=np.float64))
 
     def white(table: Array) -> Array:
         """In units of the noise."""

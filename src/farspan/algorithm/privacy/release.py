@@ -7,7 +7,7 @@ has the same bits, and two different sums never share a draw.
 
 import math
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial, reduce
 from typing import NamedTuple
 
@@ -18,17 +18,21 @@ from farspan.accountant import FIRST_BREADTH
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.privacy.bounded import Sum
 from farspan.arrays import Array
+from farspan.codec import nibbles
 from farspan.codec.exact import pack
 from farspan.codec.multiples import INTEGERS, narrowest
+from farspan.concurrency import together
 from farspan.dataflow.blocks import Block, Deferred
 from farspan.dataflow.messages import Message, Split, consult, exchange, pooled
 from farspan.dataflow.site import Site
 from farspan.errors import Refused
 from farspan.kernels.gaussian import normal
 from farspan.keystream import KEY_BYTES, Key, Label
-from farspan.sums.masked import Masks, public_key, unmasked
+from farspan.sums.masked import Masks, covered_bytes, public_key, unmasked
 
 _STEP = 0.5  # of a site's noise. On a coarser grid, the total would show how each site rounded.
+_ROUGH_STEP = 1.25  # the same. Under masks, it comes from dropping bits of a finer grid.
+_DROPPED_BITS = 2
 _SLACK = 1 + 2.0**-16  # on every bound, for float64's rounding of lengths and of integer sums
 _TAILS = 8  # deviations of the total's noise that its bits must hold
 _COUNT_SHARE = 0.01  # of the usual mu squared, for the number of rows
@@ -48,10 +52,12 @@ class Route(NamedTuple):
     """How a sum in many parts travels. Only `forecast` may differ between sites."""
 
     split: Split
-    spans: Block | None = None  # for masks: about the most that each line's total may be
+    spans: Block | None = None  # for masks: about the most that each line's or value's total may be
     forecast: Block | None = None  # released values, which are taken off after the noise
     tolerated: Callable[[int], Array] | None = None  # without masks: a step for each line
-    answer_step: float = 0.5  # of the total's noise
+    tails: float = _TAILS  # beyond the spans
+    coarse: bool = False  # whether the total is rounded to about its noise, and not to half of that
+    rough: bool = False  # whether to save over a bit a value, for a ninth more of noise's variance
 
 
 class Released(NamedTuple):
@@ -176,7 +182,9 @@ class Outlet:
         own = deviation * math.sqrt(self.crowding(masked) / self.private_sites)
         wire = _Wire(self, sums, own, route, self._masks.derive(label) if masked else None)
 
-        def encode(part: int, exact: Deferred, forecast: Deferred | None, bits: Deferred) -> bytes:
+        def encode(
+            part: int, exact: Deferred, forecast: Deferred | None, bits: Callable[[], "_Bits"]
+        ) -> bytes:
             noised = exact() * sums.unit
             if self._private:
                 noised += normal(key.derive(part), noised.shape) * (own * sums.scales(part))
@@ -207,10 +215,22 @@ class Outlet:
 
     async def small(self, kind: str, sums: Sum, exposure: float, masked: bool = True) -> Total:
         """`release`, for a sum that has no line for an item."""
-        released = await self.release(kind, sums, exposure, None, masked)
-        values = await self.site.compute(await released.part(0))
-        self.follow(values)
-        return Total(values, math.sqrt(released.variances(0)[0, 0]), await released.share())
+        (total,) = await self.several(kind, [(sums, exposure)], masked)
+        return total
+
+    async def several(
+        self, kind: str, each: Sequence[tuple[Sum, float]], masked: bool = True
+    ) -> list[Total]:
+        """Small sums with their exposures, which cross together. None may rest on another."""
+
+        async def total(released: Released) -> Total:
+            values = await self.site.compute(await released.part(0))
+            return Total(values, math.sqrt(released.variances(0)[0, 0]), await released.share())
+
+        sent = [await self.release(kind, sums, exposure, None, masked) for sums, exposure in each]
+        totals = await together(map(total, sent))
+        self.follow(*(own.values for own in totals))
+        return totals
 
 
 def _blurred(size: Array, key: Key, mu_squared: float) -> Array:
@@ -219,6 +239,14 @@ def _blurred(size: Array, key: Key, mu_squared: float) -> Array:
     rows = max(rows + round(normal(key, (1,))[0] / math.sqrt(mu_squared)), 0)
     step = 1 << max(entries.bit_length() - _ENTRIES_BITS, 0)
     return np.array([rows, (entries + step // 2) // step * step])
+
+
+class _Bits(NamedTuple):
+    """How many each masked line takes. A few values cross a second time, with more."""
+
+    lines: Array
+    places: Array  # of those values, counted along the lines
+    values: Array
 
 
 class _Wire(NamedTuple):
@@ -231,55 +259,110 @@ class _Wire(NamedTuple):
     masks: Masks | None
 
     def steps(self, part: int) -> Array:
-        """Of a site's rounding."""
-        steps = _STEP * self.noise * self.sums.scales(part)
+        """Of a site's rounding, before it drops any bits."""
+        step = _ROUGH_STEP / 2**self._dropped if self.route and self.route.rough else _STEP
+        assert step <= _STEP or not self.masks
+        steps = step * self.noise * self.sums.scales(part)
         if self.masks or not self.route or not self.route.tolerated:
-            return steps
+            return np.asarray(steps)
         return np.asarray(np.maximum(steps, self.route.tolerated(part)))
 
     def answer_steps(self, part: int) -> Array:
-        """Of the total's."""
-        if not self.route:
-            return self.steps(part)
-        return np.asarray(self.route.answer_step * np.sqrt(self._arriving(part)))
+        """Of the total's.
+
+        A coarse one is an odd multiple of the sites' step. Any other would round the total
+        unevenly, and a few percent of unstated variance pass for signal in a wide line.
+        """
+        steps, deviations = self._sent_steps(part), np.sqrt(self._arriving(part))
+        if self.route and self.route.coarse:
+            return np.asarray((2 * (deviations // (2 * steps)) + 1) * steps)
+        return np.asarray(_STEP * deviations) if self.route else steps
 
     def variances(self, part: int) -> Array:
         """As in `Released`."""
-        rounding = np.square(self.answer_steps(part)) / 12 if self.route else 0
-        return np.asarray(self._arriving(part) + rounding)
+        rounding = np.square(self.answer_steps(part))
+        if not self.route or self.route.coarse:
+            rounding -= np.square(self._sent_steps(part))
+        return np.asarray(self._arriving(part) + rounding / 12)
 
-    async def bits(self, part: int) -> Deferred:
-        """For each masked line. A total that needs more wraps around, which harms only accuracy."""
+    async def bits(self, part: int) -> Callable[[], _Bits]:
+        """A total that needs more wraps around, which harms only accuracy."""
 
-        def of(spans: Deferred) -> Array:
-            most = (spans() + _TAILS * np.sqrt(self._arriving(part))) / self.steps(part)
-            return np.asarray(np.minimum(np.frexp(most[:, 0])[1] + 1, 64))
+        def holding(most: Array) -> Array:
+            return np.asarray(np.minimum(np.frexp(most)[1] + 1, 64 - self._dropped))
+
+        def of(make: Deferred) -> _Bits:
+            tails, steps = self.route.tails if self.route else _TAILS, self._sent_steps(part)[:, 0]
+            spans, noise = make(), tails * np.sqrt(self._arriving(part)[:, 0])
+            usual = spans.min(axis=1)
+            places = np.flatnonzero(spans > usual[:, None])
+            lines = places // spans.shape[1]
+            large = (spans.ravel()[places] + noise[lines]) / steps[lines]
+            return _Bits(holding((usual + noise) / steps), places, holding(large))
 
         if self.masks and self.route and self.route.spans:
             return partial(of, await self.route.spans.part(part))
         most = self.outlet.rows * (self.sums.line_bound or self.sums.bound)
         return partial(of, lambda: most * self.sums.scales(part))
 
-    def encode(self, part: int, noised: Array, bits: Deferred) -> bytes:
+    def encode(self, part: int, noised: Array, bits: Callable[[], _Bits]) -> bytes:
         """A site's message."""
-        integers = np.rint(noised / self.steps(part)).astype(np.int64)
-        if self.masks:
-            return pack(self.masks.covered(part, integers, bits()), compress=False)
-        return pack(narrowest(integers))
+        multiples = noised / self.steps(part)
+        if self._dropped:
+            multiples += (2**self._dropped - 1) / 2  # which those bits hold on average
+        integers = np.rint(multiples, out=multiples).astype(np.int64)
+        if not self.masks:
+            return self._packed(integers)
+        lines, places, values = bits()
+        planes = [self.masks.covered(part, integers, lines, self._dropped)]
+        if len(places):
+            large = integers.reshape(-1, 1)[places]
+            planes.append(self.masks.derive("large").covered(part, large, values, self._dropped))
+        return pack(*planes, compress=False)
 
-    def answer(self, part: int, messages: list[Message], bits: Deferred) -> bytes:
+    def answer(self, part: int, messages: list[Message], bits: Callable[[], _Bits]) -> bytes:
         """From all sites' messages."""
-        steps = self.steps(part)
+        steps = self._sent_steps(part)
         if self.masks:
-            total = unmasked(messages, bits(), self.sums.width) * steps
+            total = self._unmasked(messages, bits()) * steps
         else:
             total = reduce(np.add, (self.decode(message, steps) for message in messages))
-        return pack(narrowest(np.rint(total / self.answer_steps(part)).astype(np.int64)))
+        return self._packed(np.rint(total / self.answer_steps(part)).astype(np.int64))
 
     def decode(self, message: Message, steps: Array) -> Array:
         """An answer, or a message without masks."""
-        return np.asarray(message.arrays((INTEGERS, len(steps), self.sums.width))[0] * steps)
+        shape = len(steps), self.sums.width
+        if self._is_residual:
+            integers = nibbles.joined(*message.arrays(*nibbles.forms(shape))).reshape(shape)
+        else:
+            (integers,) = message.arrays((INTEGERS, *shape))
+        return np.asarray(integers * steps)
+
+    def _unmasked(self, messages: list[Message], bits: _Bits) -> Array:
+        kinds = [(bits.lines, self.sums.width), (bits.values, 1)][: 1 + bool(len(bits.places))]
+        forms = [("u1", covered_bytes(*kind)) for kind in kinds]
+        planes = zip(*(message.arrays(*forms) for message in messages), strict=True)
+        total, *large = (unmasked(own, *kind) for own, kind in zip(planes, kinds, strict=True))
+        for values in large:
+            total.put(bits.places, values)
+        return total
+
+    def _packed(self, integers: Array) -> bytes:
+        return pack(*nibbles.split(integers)) if self._is_residual else pack(narrowest(integers))
+
+    @property
+    def _is_residual(self) -> bool:
+        return bool(self.route and self.route.forecast)
+
+    @property
+    def _dropped(self) -> int:
+        return _DROPPED_BITS if self.masks and self.route and self.route.rough else 0
+
+    def _sent_steps(self, part: int) -> Array:
+        return np.asarray(self.steps(part) * 2**self._dropped)
 
     def _arriving(self, part: int) -> Array:
         noise = self.outlet.private_sites * np.square(self.noise * self.sums.scales(part))
-        return np.asarray(noise + len(self.outlet.site.sites) * np.square(self.steps(part)) / 12)
+        return np.asarray(
+            noise + len(self.outlet.site.sites) * np.square(self._sent_steps(part)) / 12
+        )
