@@ -19,11 +19,7 @@ from farspan.kernels.dots import (
     HAS_QUADS,
     LIFT,
     REGISTER_BYTES,
-    add_pair,
-    add_quad,
     arranged,
-    lifted,
-    pair_sums,
 )
 from farspan.kernels.jit import (
     LINE_BYTES,
@@ -41,7 +37,6 @@ from farspan.kernels.lists import (
     CHAIN,
     PAIR_ENTRIES,
     QUADS,
-    SOURCE_STEP,
     Lists,
     list_apart,
     list_exact,
@@ -49,6 +44,7 @@ from farspan.kernels.lists import (
     list_rounded,
     weigh,
 )
+from farspan.kernels.loops import add_chain, sum_pairs, sum_quads
 from farspan.kernels.narrow import SLAB, Narrow, fixed_type
 from farspan.kernels.records import like, row_bytes
 from farspan.kernels.runs import ENTRIES, INDEX_FIELDS, OVERRUN, Crowded, slabs_of
@@ -57,7 +53,6 @@ from farspan.kernels.vectors import (
     FLOAT64,
     INT32,
     INT64,
-    UINT16,
     array_at,
     blank,
     converted,
@@ -74,7 +69,6 @@ SHARING_ROWS = 2 * SLAB  # of scores, for each copy of a panel
 _LONG_RUN = 256  # entries; from there on, columns of equal length would be written to one cache set
 _GAP = LINE_BYTES // 4  # words between their runs, which prevent that
 _HUGE_PAGE_BYTES = 2 << 20
-_MASKS = np.array([0, 0xFF, 0xFFFF, 0xFFFFFF, -1], np.int32)  # of so many bytes
 _thread = threading.local()
 
 # A line of the table through which one call reads all shards. It stands for some rows of one.
@@ -224,7 +218,7 @@ def _kernel(lanes: int, summing: Summing) -> Compiled:
     """Quads are only faster than pairs."""
     apart, in_order = summing is Summing.FASTEST, summing is Summing.IN_ORDER
     rounded, exact = summing is Summing.ROUNDED, summing is Summing.EXACT
-    pitch, lift, quads = lanes // SOURCE_STEP, LIFT if apart else 1.0, int(apart and HAS_QUADS)
+    lift, quads = LIFT if apart else 1.0, int(apart and HAS_QUADS)
     whole = not in_order
 
     @kernel
@@ -245,12 +239,13 @@ def _kernel(lanes: int, summing: Summing) -> Compiled:
         fixed: Array,
     ) -> None:
         entries, floats, all_bounds, kinds, units = out
-        halves = array_at(entries.ctypes.data, UINT16)
+        zeros = blank(floats, lanes)
         reals, integers = array_at(sums, floats), array_at(sums, fixed)
         sum_bytes = item_bytes(fixed) if turned else item_bytes(floats)
         for step in range((stop_tile - first_tile) * (len(groups) - 1)):
             across, number = first_tile + step // (len(groups) - 1), step % (len(groups) - 1)
             group = table[groups[number] : groups[number + 1]]
+            # Decode a tile of each line.
             gap = _GAP if turned and group[0, _ROOM] >= _LONG_RUN * len(inverse) else 0
             top, end, weighed = 0 if turned else across * SLAB, 0, (1.0, np.inf, False)
             for own, line in enumerate(group):
@@ -275,6 +270,7 @@ def _kernel(lanes: int, summing: Summing) -> Compiled:
                     )
 
             for low in range(0, width, lanes):
+                # Copy a panel into the cache.
                 side, sources = array_at(group[0, _DENSE], panel), group[0, _SOURCES]
                 stride = group[0, _ROW_BYTES] // item_bytes(panel)
                 for source in range(min(SLAB, sources - top)):
@@ -290,6 +286,7 @@ def _kernel(lanes: int, summing: Summing) -> Compiled:
                         row = arranged(row, quads)
                     store(panel, source * lanes, row)
 
+                # Add up each target's runs.
                 at = low - width
                 for own, line in enumerate(group):
                     bounds, own_kinds, own_units = all_bounds[own], kinds[own], units[own]
@@ -298,74 +295,35 @@ def _kernel(lanes: int, summing: Summing) -> Compiled:
                         coming = array_at(sums + (at + 4 * width) * sum_bytes, INT32)
                         for lane in range(0, lanes * (1 + exact), LINE_BYTES // 4):
                             prefetch(coming, lane)
-                        total, found = blank(floats, lanes), False
-                        if not (apart or exact or turned):
+                        total, found = zeros, False
+                        if not (apart or turned):
                             total = load_lanes(reals, at, lanes)
                         for part in range(2 if apart else 1):
-                            entry = element(bounds[part], target) + gap
+                            start = element(bounds[part], target) + gap
                             stop = np.int64(element(bounds[part], target + 1))
-                            if entry == stop:
+                            if start == stop:
                                 continue
                             found, kind, unit = True, own_kinds[part], own_units[part] * lift
                             if rounded:
                                 unit = np.int32(element(bounds[1], target)).view(np.float32)
                             if quads and kind == QUADS:
-                                sum32 = blank(INT32, lanes)
-                                while entry < stop:
-                                    half = 2 * entry
-                                    sum32 = add_quad(
-                                        sum32,
-                                        load_lanes(panel, element(halves, half) * pitch, lanes),
-                                        load_lanes(panel, element(halves, half + 2) * pitch, lanes),
-                                        load_lanes(panel, element(halves, half + 4) * pitch, lanes),
-                                        load_lanes(panel, element(halves, half + 6) * pitch, lanes),
-                                        load_lanes(entries, entry, 4),
-                                        element(_MASKS, min(stop - entry, 4)),
-                                    )
-                                    entry += 4
-                                total = multiply_add(
-                                    unit, converted(sum32, floats), blank(floats, lanes)
-                                )
+                                sum32 = sum_quads(panel, entries, start, stop, lanes)
+                                total = multiply_add(unit, converted(sum32, floats), zeros)
                             elif whole and (not apart or kind != CHAIN):
-                                while entry < stop:
-                                    last = min(
-                                        stop,
-                                        entry
-                                        + (SLAB if rounded or kind == QUADS else PAIR_ENTRIES),
-                                    )
-                                    sum32, weight = blank(INT32, lanes), 0
-                                    while entry < last:
-                                        half, both = 2 * entry, entry + 1 < last
-                                        sum32 = add_pair(
-                                            sum32,
-                                            load_lanes(panel, element(halves, half) * pitch, lanes),
-                                            load_lanes(
-                                                panel, element(halves, half + 2) * pitch, lanes
-                                            ),
-                                            load_lanes(entries, entry, 2),
-                                            element(_MASKS, 2 + 2 * both),
-                                            quads,
-                                        )
-                                        weight += element(entries, entry) >> 16
-                                        weight += (element(entries, entry + 1) >> 16) * both
-                                        entry += 2
-                                    sum32 = pair_sums(sum32, weight, quads)
+                                most = SLAB if rounded or kind == QUADS else PAIR_ENTRIES
+                                while start < stop:
+                                    last = min(stop, start + most)
+                                    sum32 = sum_pairs(panel, entries, start, last, lanes, quads)
                                     if exact:
                                         more = converted(sum32, fixed)
                                         store(integers, at, load_lanes(integers, at, lanes) + more)
                                     else:
                                         total = multiply_add(unit, converted(sum32, floats), total)
+                                    start = last
                             else:
-                                while entry < stop:
-                                    row = load_lanes(panel, element(entries, entry) * pitch, lanes)
-                                    factor = array_at(entries.ctypes.data + 4 * entry, floats)[1]
-                                    if whole:
-                                        total = multiply_add(
-                                            factor, converted(lifted(row, quads), floats), total
-                                        )
-                                    else:
-                                        total = multiply_add(factor, converted(row, floats), total)
-                                    entry += item_bytes(floats) // 2
+                                total = add_chain(
+                                    total, panel, entries, start, stop, lanes, quads, floats, whole
+                                )
                         if exact or not found:
                             continue
                         if apart or turned:

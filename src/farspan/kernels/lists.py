@@ -207,12 +207,14 @@ def list_apart(
         place_runs(own, bits, turned, bounds[: targets + 1], end, step, gap)
         if kind == CHAIN:
             source_of, to_list = (values, table, scale), (bounds, lists, floats, end)
-            if size > 1:
-                _list_chain(own, bits, turned, size, *source_of, *to_list)
-            elif size:  # constants make these two loops far shorter
-                _list_chain(own, bits, turned, 1, *source_of, *to_list)
-            else:
+            if size == 0:  # a constant size makes the loop half as long
                 _list_chain(own, bits, turned, 0, *source_of, *to_list)
+            elif size == 1:
+                _list_chain(own, bits, turned, 1, *source_of, *to_list)
+            elif size == 4:
+                _list_chain(own, bits, turned, 4, *source_of, *to_list)
+            else:
+                _list_chain(own, bits, turned, size, *source_of, *to_list)
         elif part:
             for at, place in enumerate(own):
                 source, to = claim(place, bits, turned, end + at, 1, bounds, lists)
@@ -292,9 +294,11 @@ def list_in_order(
     if not turned:
         _bound_whole_rows(tile, data, rows, bounds)
     place_runs(own, bits, turned, bounds, end, step, gap)
-    for at, place in enumerate(own):
-        source, to = claim(place, bits, turned, end + at * step, step, bounds, lists)
-        _put_link(lists, floats, to, source, element(weights, at))
+    for at in range(len(own) if turned else 0):
+        source, to = claim(own[at], bits, True, 0, step, bounds, lists)
+        _put_link(lists, floats, to, source, weights[at])
+    for at in range(0 if turned else len(own)):
+        _put_link(lists, floats, end + at * step, own[at] & SLAB - 1, weights[at])
     return end + len(own) * step + targets * gap
 
 
