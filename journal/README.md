@@ -27,6 +27,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [The sparse kernel](sparse-kernel.md)
 - [Products with a narrow dense side](integer-products.md)
 - [Making a pass cheaper on the new engine](narrow-passes.md)
+- [Both crowded products from one copy](one-copy.md)
 - [Products on short shards](short-shards.md)
 - [A grid for one product only](grid.md)
 - [Weighting without rewriting the entries](weights-as-factors.md)

@@ -146,6 +146,8 @@ This is an independent, model-run review. The tests that it tightened were run, 
 `algorithm/test_grid.py` expected 4 to 16 groups for the full target on 64 nodes. A group of one now needs no second copy, so it expects exactly 64.
 The old range is checked on 2M rows, where a grid still pays.
 `jobs/test_footprint.py` expects 1.1 to 1.32 bytes for each further entry of ones, where two copies took 2.4 to 2.88.
+`kernels/test_products.py` allows 1.25 and 2.1 bytes an entry in all, for ones and counts, where it allowed 2.5 and 4.8.
+`kernels/test_gpu.py` counts a shard's copies to the card directly, as the launch that it counted is gone.
 
 ## Tests that changed when the stubs went
 

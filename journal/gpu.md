@@ -74,3 +74,15 @@ nodes it took 9.0, 8.6 and 8.1 s, once each, and gave one hash. So did a private
 - **Everything around the kernels.** With equal popularity they are an eighth of the time. Dense sides and sums cross the bus from
   pageable memory, and the CPU packs the sums. That share falls as rows get longer and a node gets more of them.
 - **Streaming** is no faster than eight cores. Each shard's part takes several small copies, and a launch of its own.
+
+## After the tiles changed
+
+All of the above describes a34d072. The CPU now has [one compact copy](one-copy.md) and four ways to sum, and the card's code follows.
+
+- **The host decodes a shard for the card,** once for each product, into 16-bit sources. A sort on the card would have to keep the rows' order for the float chain.
+  The card then holds about 2.2 to 2.7 bytes an entry for each product, where it held 1.3 for ones and 6.1 for `log1p` counts. A streamed shard is decoded for every call.
+- **Popular items are shared out.** A small launch counts each item's entries. The host cuts the shards of an item with over 1,024 into several tasks, and puts the longest tasks first.
+  One thread then walks about 1,024 entries, or one tile's column, where it walked up to 153,600. Smaller groups for all items would have added an atomic sum for every group.
+
+**None of this has run on a card,** since none could be had. NVRTC compiles it for the H200, and `tests/kernels/test_gpu.py` compiles it for the host, where every loop gives the CPU's bits.
+So the speed is unknown, for equal items too, and the mend for Zipf items is only reasoned. The int8 kernels spill registers at three blocks a multiprocessor. Sweep that, and `_TASK_ENTRIES`, first.

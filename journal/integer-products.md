@@ -36,6 +36,8 @@ memory 15 to 50.
 
 ## The layout
 
+[One copy](one-copy.md) has since replaced this layout, which a34d072 has.
+
 A run of byte gaps for each target and slab takes 1.17 bytes an entry in each order, and 1.2 on a shard of
 2,400 rows. Hops and padding are 13% of the loop's work. Twelve-bit indices would have neither, but take 1.6
 bytes, and memory decides whether the full target fits. Real values take 4 bytes anyway, so their gaps get two.

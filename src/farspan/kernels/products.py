@@ -91,7 +91,7 @@ def lay_out(indptr: Array, indices: Array, values: Array, columns: int, strip_wi
 
 
 def lay_out_piece(indptr: Array, indices: Array, values: Array, columns: int) -> Tiles:
-    """Like `lay_out`, for some columns of a shard that `joined` will put together."""
+    """Like `lay_out`, but crowded however few entries there are."""
     thin.check_indices(*(csr := _checked(indptr, indices, values)), columns)
     return runs.lay_out((len(indptr) - 1, columns, SLAB, SLAB), *csr, coded(values))
 
@@ -107,21 +107,13 @@ def _checked(indptr: Array, indices: Array, values: Array) -> tuple[Array, Array
 
 
 def joined(parts: Sequence[Tiles], strip_width: int) -> Tiles:
-    """What `lay_out` gives for results of `lay_out_piece`, side by side."""
+    """Results of `lay_out_piece` that hold counts, side by side as one crowded shard."""
     own = [runs.Crowded(*part) for part in parts]
     if any(columns_of(part) % SLAB or rows_of(part) != rows_of(own[-1]) for part in own[:-1]):
         raise ValueError("the parts differ in their rows, or one before the last ends in a slab")
-    rows, columns = rows_of(own[0]), sum(map(columns_of, own))
-    count = sum(int(part.tiles[..., runs.ENTRIES].sum()) for part in own)
-    sizes = {0 if len(part.table) else part.tiles[..., runs.VALUE_BYTES].max() for part in own}
-    if runs.suits(rows, columns, count) and (all(map(is_counts, own)) or sizes in ({4}, {8})):
-        return runs.side_by_side(own, strip_width)
-    indptrs, indices, values = zip(*map(entries, own), strict=True)
-    owners = np.concatenate([np.arange(rows).repeat(np.diff(indptr)) for indptr in indptrs])
-    firsts = np.cumsum([0, *map(columns_of, own[:-1])]).repeat([*map(len, indices)])
-    order = np.argsort(owners, kind="stable")
-    csr = (np.concatenate(indices) + firsts)[order], np.concatenate(values)[order]
-    return lay_out(np.sum(indptrs, axis=0), *csr, columns, strip_width)
+    if not all(map(is_counts, own)):
+        raise ValueError("only parts that hold counts can be joined")
+    return runs.side_by_side(own, strip_width)
 
 
 def with_strips(tiles: Sequence[Sliceable], strip_width: int) -> list[Any]:
