@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 import scipy.sparse as sp
 
+from farspan.algorithm import sample
 from farspan.algorithm.job import Job
 from farspan.keystream import Key
 from farspan.parameters import Parameters
@@ -28,7 +29,13 @@ CASES = {  # rows, policy, settings, and a kind of message that shows the intend
     "masked": (MIDDLING, "private", {"rounds": 2}, "masked"),
     "loud": (generated(600, 2000, 20, sites=3), "private", {}, "masked"),
     "mixed, with a bot": (with_bots(WIDE, 1, 40, 1e4), ["private", "open", "masked"], {}, "masked"),
+    "sampled": (generated(40_000, 400, 20, sites=2), "open", {}, "residual"),
 }
+
+
+@pytest.fixture(autouse=True)
+def small_samples(monkeypatch):
+    monkeypatch.setattr(sample, "_FEWEST_ENTRIES", 0)
 
 
 @cache
@@ -87,6 +94,12 @@ def endure(kind, case, warm, seed=0, idf=False, crashes=5, all_decide=False):
 @pytest.mark.parametrize(("place", "case"), list(enumerate(CASES)), ids=CASES)
 def test_a_job_that_resumes_has_the_same_bits(place, case):
     endure(Storm, case, warm=place % 2 == 1, idf=place % 4 == 3)
+
+
+def test_the_sampled_case_takes_samples():
+    addresses = calm("sampled", False, False)[0].mail.payloads
+    assert {address.round for address in addresses if address.kind == "merge"} == {0, 1}
+    endure(Storm, "sampled", warm=False)
 
 
 def test_the_coordinator_makes_several_lost_decisions_again_at_once():

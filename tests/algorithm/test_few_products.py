@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 import scipy.sparse as sp
 
-from farspan.algorithm import layout, loop, sample
+from farspan.algorithm import coordinator, layout, loop, merge, sample
 from farspan.algorithm.layout import Layout
 from farspan.algorithm.rows import Rows
 from farspan.inputs.generate import Recipe, matrix
@@ -71,9 +71,10 @@ def test_only_the_basis_and_the_probes_meet_all_rows(warm, products):
     assert {"local 0", "local 1"} < products.keys()
 
 
-@pytest.mark.parametrize("warm", [False, True])
+@pytest.mark.parametrize("job", ["cold", "huge", "night"])
 @pytest.mark.parametrize("count", [1, 2, 6])
-def test_a_trend_in_a_few_long_rows_that_the_sample_lacks_is_found(count, warm, monkeypatch):
+def test_a_trend_in_a_few_long_rows_is_found(count, job, products, monkeypatch):
+    """Their site takes nearly all its rows, unless the job is huge. Then the scouts search."""
     parent, rooms = right(SITES), []
     variance = 1.1 * parent.solution.explained_variance[-1]
 
@@ -83,8 +84,23 @@ def test_a_trend_in_a_few_long_rows_that_the_sample_lacks_is_found(count, warm, 
             super().__init__(layout, columns, room)
 
     monkeypatch.setattr(loop, "Coordinator", Watched)
-    right(with_a_trend_outside_the_sample(variance, count), parent if warm else None)
-    assert min(rooms) > variance
+    monkeypatch.setattr(sample, "_HUGE_WORK", 0 if job == "huge" else sample._HUGE_WORK)
+    right(with_a_trend_outside_the_sample(variance, count), parent if job == "night" else None)
+    assert (products["local 0"] < 0.8 * SITES[0].shape[0]) == (job == "huge")
+    assert job != "huge" or min(rooms) > variance
+
+
+def test_popular_items_of_like_variance_get_more_spares_and_take_fewer_rounds(monkeypatch):
+    monkeypatch.setattr(sample, "_THOROUGH_K", 0)
+    rng, recipe = np.random.default_rng(0), Recipe(12_000, 3000, 40, sites=4, values="binary")
+    sites = [matrix(recipe, site) for site in range(recipe.sites)]
+    sites = [sp.hstack([x, 1.0 * (rng.random((x.shape[0], 60)) < 0.5)], "csr") for x in sites]
+    monkeypatch.setattr(merge, "_SLOPES", ())
+    wide = right(sites, k=24)
+    monkeypatch.setattr(coordinator, "_FLAT", 1)
+    narrow = right(sites, k=24)
+    assert wide.spares.shape[1] > narrow.spares.shape[1]
+    assert wide.solution.rounds < narrow.solution.rounds
 
 
 def test_a_deep_basis_is_searched_in_part_without_a_restart(products, monkeypatch):

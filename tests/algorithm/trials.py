@@ -36,9 +36,10 @@ class Outcome(NamedTuple):
 def trial(seed: int, families=hard_inputs.FAMILIES, most_k: int = 200) -> Outcome:
     """Two cases of five are treated as large jobs, which round coarsely and step sparingly.
 
-    All may start from samples, however little that saves them.
+    They also get the start of a job with many components. All may start from samples.
     """
-    with patch.object(Layout, "small", seed % 5 > 1), patch.object(sample, "_FEWEST_ENTRIES", 0):
+    as_large = patch.multiple(sample, _FEWEST_ENTRIES=0, _THOROUGH_K=0)
+    with patch.object(Layout, "small", seed % 5 > 1), as_large:
         return _trial(seed, families, most_k)
 
 

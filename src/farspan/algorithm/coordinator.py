@@ -16,6 +16,8 @@ from farspan.dataflow.messages import MAX_UNPACKED_BYTES
 from farspan.errors import Refused
 
 MOST_ROUNDS = 60
+_FLAT = 0.93  # the last spare's first value over the kth, from which more spares halve the rounds
+_STEEP = 0.85  # and below which they save none
 _FLOAT32_RANGE = 1e6  # of eigenvalues, beyond which Gram matrices need float64
 _SCORES_RANGE = 1e7  # and beyond which the scores need it too
 _CANCELLING_RANGE = 2e3  # beyond which they will need it once the strongest directions have stepped
@@ -59,27 +61,42 @@ class Coordinator:
     """
 
     def __init__(self, layout: Layout, columns: Columns, room: float) -> None:
-        self._layout = layout
         self._columns = columns
         self._room = room
-        self._search = Search(layout, columns.used_count)
         self._scatter, self._overlap, self._span = Gram(), Gram(), Span()
         self._history: list[Spectrum] = []
         self._precise = precise_from_the_start(layout)
         self._exact = False
-        self._scouting = np.arange(layout.width) >= layout.m  # for each column of the basis
+        self._along_parent = np.zeros(0)
+        self._lay_out(layout, layout.width)
+
+    def _lay_out(self, layout: Layout, basis: int) -> None:
+        """For a first basis of so many columns, which ends with the scouts."""
+        self._layout = layout
+        self._search = Search(layout, self._columns.used_count, basis - layout.width)
+        self._scouting = np.arange(basis) >= basis - layout.scouts  # for each column of the basis
         self._mix = np.zeros((0, layout.width))  # the last round's Ritz vectors
         self._told, self._known = np.zeros((2, 0, layout.width))
-        self._along_parent = np.zeros(0)
+
+    def _take_start(self) -> None:
+        """A start that is wide enough for any layout shows the slope better than the merge did."""
+        layout, basis = self._layout, len(self._scatter.basis)
+        if layout.inherited:
+            self._along_parent = np.diag(self._scatter.basis)[: layout.k].copy()
+        steep, _, flat = layout.widenings()
+        if layout.width < flat.width <= basis:
+            kth, last = ritz.eigenpairs(self._span, steep.m)[0][[layout.k - 1, -1]]
+            layout = flat if last > _FLAT * kth else steep if last < _STEEP * kth else layout
+        self._lay_out(layout, basis)
 
     def decide(self, scatter_rows: Array, overlap_rows: Array) -> Decision:
-        layout = self._layout
         self._scatter = self._scatter.extended(scatter_rows)
         self._overlap = self._overlap.extended(overlap_rows)
-        if layout.inherited and not self._history:
-            self._along_parent = np.diag(self._scatter.basis)[: layout.k].copy()
         kept = self._span if len(scatter_rows) < len(self._scatter.basis) else Span()
         self._span = kept.extended(self._scatter.basis, self._overlap.basis, self._precise)
+        if not self._history:
+            self._take_start()
+        layout = self._layout
         values, mix = self._best()
         now = ritz.spectrum(self._scatter, self._overlap, values, mix)
         fragile = not self._precise and self._fragile(now.values, mix)
@@ -136,7 +153,15 @@ class Coordinator:
     def checkpoint(self) -> list[bytes]:
         """All that later rounds need, right after a decision to restart."""
         flags = np.array([self._precise, self._exact])
-        own = flags, self._scouting, self._mix, self._told, self._known, self._along_parent
+        own = (
+            flags,
+            np.array(int(self._layout.spectrum)),
+            self._scouting,
+            self._mix,
+            self._told,
+            self._known,
+            self._along_parent,
+        )
         parts = own, self._scatter, self._overlap, self._search.state(), *self._history
         return [pack(*arrays) for arrays in parts]
 
@@ -144,8 +169,9 @@ class Coordinator:
         """Another coordinator of this job, which goes on from there."""
         parts = (unpack(part, MAX_UNPACKED_BYTES) for part in checkpoint)
         own, scatter, overlap, search, *history = parts
-        other = type(self)(self._layout, self._columns, self._room)
-        flags, other._scouting, other._mix, other._told, other._known, other._along_parent = own
+        flags, slope, *rest = own
+        other = type(self)(self._layout.widenings()[int(slope)], self._columns, self._room)
+        other._scouting, other._mix, other._told, other._known, other._along_parent = rest
         other._precise, other._exact = flags.tolist()
         other._scatter, other._overlap = Gram(*scatter), Gram(*overlap)
         other._search.resume(*search)

@@ -7,7 +7,7 @@ import numpy as np
 
 from farspan.algorithm.rounding import COARSE, EXACT
 from farspan.algorithm.rows import Product, Rows
-from farspan.algorithm.sample import HEAVY
+from farspan.algorithm.sample import HEAVY, Sample, is_thorough
 from farspan.arrays import Array, reciprocal
 from farspan.codec import matrices
 from farspan.codec.exact import pack
@@ -38,7 +38,7 @@ def local_passes(rows: Rows) -> int:
     passes, covered, items = 2, _ITEMS_PER_DIRECTION * m, rows.columns.effective_count(HEAVY * m)
     while covered < items:
         passes, covered = passes + 1, covered * _GAIN_PER_PASS
-    return passes
+    return max(passes, 2 + is_thorough(rows))
 
 
 def principal_axes(gram: Array, count: int) -> tuple[Array, Array]:
@@ -52,14 +52,13 @@ def principal_axes(gram: Array, count: int) -> tuple[Array, Array]:
     return values, axes * reciprocal(values)
 
 
-async def local_svd(
-    rows: Rows, weight: float, z: Block, known: list[Block]
-) -> tuple[Block, list[Block]]:
+async def local_svd(sample: Sample, z: Block, known: list[Block]) -> tuple[Block, list[Block]]:
     """Shifted subspace iteration from random scores, outside the `known` ones.
 
-    Each of the `rows` stands for `weight` of the site's. Returns X'Z for orthonormal Z, a rotation
-    of the right singular vectors times their values. Also what can be dropped once that is sent.
+    Returns X'Z for orthonormal Z, a rotation of the right singular vectors times their values,
+    scaled up to all the site's rows. Also what can be dropped once that has been sent.
     """
+    rows, weight, _ = sample
     last = local_passes(rows) - 1
     known_axes = {precise: _whitened(rows, known, precise) for precise in (False, True)}
     spent: list[Block] = []

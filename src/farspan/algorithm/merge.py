@@ -9,6 +9,7 @@ from farspan.algorithm.layout import Layout
 from farspan.algorithm.local_svd import principal_axes
 from farspan.algorithm.probes import job_bytes, random_bytes
 from farspan.algorithm.rows import Directions, Rows
+from farspan.algorithm.sample import is_thorough
 from farspan.arrays import Array, reciprocal
 from farspan.codec import matrices
 from farspan.codec.exact import pack
@@ -63,7 +64,9 @@ async def merge(
 
     def solve(messages: list[Message]) -> bytes:
         joint = gram.add_up([message.arrays(*gram.forms) for message in messages])
-        return _merged_mix(matrices.mirrored(joint), summary.width, layouts, bits)
+        return _merged_mix(
+            matrices.mirrored(joint), summary.width, layouts, bits, is_thorough(rows)
+        )
 
     summaries = Channel(site, "summary", 0, split)
     summaries.send_to_owners(send_summary)
@@ -79,10 +82,12 @@ async def merge(
         site, kinds, 0, coordinator, send_gram, lambda _, m: site.compute(solve, m)
     )
     ranks = range(layout.merged_rank, max(each.merged_rank for each in layouts) + 1)
-    *packed, room = (await answer.read(0)).arrays(*matrices.forms(side, ranks), ("f8",))
+    forms = *matrices.forms(side, ranks), ("f8", 2)
+    *packed, (room, needed) = (await answer.read(0)).arrays(*forms)
     mix = Rounded(*packed).value()
-    layout = min(layouts, key=lambda each: abs(each.merged_rank - mix.shape[1]))
-    rank, width = layout.merged_rank, layout.merged_rank + layout.random_scouts
+    layout = min(layouts, key=lambda each: abs(each.merged_rank - needed))
+    rank = mix.shape[1]
+    width = rank + layout.random_scouts
     room = room + np.ldexp(len(site.sites) * np.sqrt(summary.width), exponent)  # its rounding
 
     def encode_start(strip: int, parts: list[Deferred]) -> bytes:
@@ -100,7 +105,7 @@ async def merge(
         It is as large on rare items as on popular ones, which the search's evidence relies on.
         """
         used = rows.columns.used[layout.span(strip)]
-        a = np.empty((len(used), width), rows.float_type)
+        a: Array = np.empty((len(used), width), rows.float_type)
         a[:, :rank] = code.decode(message, rank)
         size = 1 / (_BYTE_RMS * np.sqrt(rows.columns.used_count))
         noise = job_bytes(layout, int(blank.sum()), 1, strip)
@@ -119,11 +124,12 @@ async def merge(
     return rows.directions("start", width, start, alike=True), layout, float(room)
 
 
-def _merged_mix(gram: Array, each: int, layouts: list[Layout], bits: int) -> bytes:
+def _merged_mix(gram: Array, each: int, layouts: list[Layout], bits: int, ample: bool) -> bytes:
     """The mix that gives the stack's top unit singular vectors, and the room to bury a direction.
 
     A direction that the merge leaves out is weaker at each site than about as many as it keeps.
-    The less of the spectrum the summaries hold, the wider a layout is taken.
+    The less of the spectrum the summaries hold, the wider a layout is taken. An `ample` mix has
+    enough directions for the widest, in case the rounds find the spectrum flat after all.
     """
     ranks = [layout.merged_rank for layout in layouts]
     rank, wide = ranks[0], max(ranks)
@@ -139,9 +145,10 @@ def _merged_mix(gram: Array, each: int, layouts: list[Layout], bits: int) -> byt
         kth, last = np.square(values[[layouts[0].k - 1, rank - 1]])
         slope = sum(last > least * kth and room > roomy * kth for least, roomy in _SLOPES)
         rank = max(each for each in ranks[: slope + 1] if each <= len(values))
-    mix = np.pad(mix, ((0, 0), (0, wide - len(values))))[:, :rank]
-    rounded = matrices.rounded(mix, reciprocal(lengths), np.full(rank, 2.0**-bits))
-    return pack(*rounded, np.array(room, np.float64))
+    kept = max(rank, min(wide, len(values)) * ample)
+    mix = np.pad(mix, ((0, 0), (0, wide - len(values))))[:, :kept]
+    rounded = matrices.rounded(mix, reciprocal(lengths), np.full(kept, 2.0**-bits))
+    return pack(*rounded, np.array([room, rank], np.float64))
 
 
 def _top_axes(gram: Array, count: int) -> tuple[Array, Array]:

@@ -75,7 +75,7 @@ class Components(NamedTuple):
             mixed(strips, mix, how),
             values,
             quality,
-            spares=mixed(strips, rest) if rest.size else None,
+            spares=mixed(strips, rest, "int16" if last.mixable else "plain") if rest.size else None,
             along_parent=np.array(last.along_parent) if last.along_parent else None,
             scores=scores if last.mixable else None,
             probes=probes,

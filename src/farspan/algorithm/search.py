@@ -32,11 +32,13 @@ class Search:
     The eigenvalue to rule out rises with the components, so each round follows u anew.
     """
 
-    def __init__(self, layout: Layout, items: int) -> None:
+    def __init__(self, layout: Layout, items: int, surplus: int = 0) -> None:
+        """The first basis has `surplus` columns more than the layout, ahead of the scouts."""
         self._k = layout.k
         # In a warm job, the last scout follows the mean.
         random = slice(layout.m + layout.found_scouts, layout.width - bool(layout.inherited))
-        self._first: Array = np.eye(layout.width)[random] / np.sqrt(max(items, 1))  # for each scout
+        scouts = np.eye(layout.width, surplus + layout.width, surplus)[random]
+        self._first: Array = scouts / np.sqrt(max(items, 1))
         self._basis = self._first
         self._next = _Steps(*np.zeros((3, 0)))
         self._taken: list[_Steps] = []  # since the last restart

@@ -49,13 +49,12 @@ async def begin(rows: Rows, source: Source) -> Start:
         means = Parts(rows.site, "parent's mean", rows.split.holders, read_mean)
     rank = layout.summary_rank(len(rows.site.sites))
     probes = job_probes(rows, rank if basis else 0)
-    some = sample.of(rows)
-    noise = probes.search if basis else random_directions(some, "local start", rank).scores
-    weight = len(rows.shard_holders) / len(some.shard_holders)
-    summary, spent = await local_svd(some, weight, noise, [block.scores for block in basis])
+    some = await sample.take(rows, source, probes.fixed.scores)
+    noise = probes.search if basis else random_directions(some.rows, "local start", rank).scores
+    summary, spent = await local_svd(some, noise, [block.scores for block in basis])
     source.begin("merge")
     (merged, layout, room), unseen = await both(
-        merge(rows, layout, summary, means), sample.unseen(rows, probes.fixed.scores)
+        merge(rows, layout, summary, means), sample.most_unseen(rows, some)
     )
     return Start([*basis, merged], layout, max(room, unseen), spent, probes)
 
