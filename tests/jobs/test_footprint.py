@@ -142,5 +142,7 @@ def test_a_job_that_cannot_fit_is_refused_before_it_starts(tmp_path):
         # Rows that were replaced still count in the stored bound, which alone would refuse it.
         for _ in range(4):
             run.put(1, np.arange(20_000), run.matrices[1])
-        assert plan(need.disk_bytes).footprints[far].disk_bytes < 1.25 * need.disk_bytes
+        again = plan(need.disk_bytes)
+        assert again.footprints[far].disk_bytes < 1.25 * need.disk_bytes
+        assert again.wan_bytes == pytest.approx(ample.wan_bytes, rel=0.1)
         assert run.fit(SolverSettings(rounds=1)).components_.any()

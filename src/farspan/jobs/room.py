@@ -42,14 +42,15 @@ def demand_of(
     )
 
 
-async def measure(site: SiteServices, cut: Cut, job: Demand) -> Footprint | None:
+async def measure(site: SiteServices, cut: Cut, job: Demand) -> tuple[Size, Footprint] | None:
     """Of a job on that cut, if it started now. None if no node tells its room."""
     if not (rooms := await rooms_of(site.host)):
         return None
-    need = _footprint(site, job, await _sampled_size(site, cut), rooms)
+    size = await _sampled_size(site, cut)
+    need = _footprint(site, job, size, rooms)
     if need.spill_bytes and need.fits:
-        return replace(need, disk_bytes_per_s=await slowest_disk_bytes_per_s(site.host))
-    return need
+        need = replace(need, disk_bytes_per_s=await slowest_disk_bytes_per_s(site.host))
+    return size, need
 
 
 async def admit(site: SiteServices, cut: Cut, job: Demand) -> None:

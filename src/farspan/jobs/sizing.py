@@ -11,6 +11,7 @@ from farspan.errors import Unavailable
 from farspan.jobs import byte_cap, room
 from farspan.jobs.api import Footprint, JobRequest, Prediction
 from farspan.jobs.commands import Measured
+from farspan.jobs.footprint import Size
 from farspan.jobs.planning import Precedent, predict
 from farspan.jobs.protocol import SURVEY, Capacity, Survey
 from farspan.jobs.site import COARSENESS, SiteServices
@@ -147,10 +148,15 @@ class Sizing:
     async def _survey_for(self, _peer: str, survey: Survey) -> Capacity:
         site = self._site
         links = race(site.border.measure(None), asyncio.sleep(MEASURE_LINKS_S))
-        _, footprint = await both(links, self._footprint(survey))
-        return replace(site.capacity(survey.dataset), footprint=footprint)
+        _, measured = await both(links, self._measure(survey))
+        if not measured:
+            return site.capacity(survey.dataset)
+        size, footprint = measured
+        rows, entries = (round(COARSENESS * count) for count in (size.rows, size.entries))
+        capacity = site.capacity(survey.dataset)  # whose rows count once for each day
+        return replace(capacity, rows=rows, entries=entries, footprint=footprint)
 
-    async def _footprint(self, survey: Survey) -> Footprint | None:
+    async def _measure(self, survey: Survey) -> tuple[Size, Footprint] | None:
         site = self._site
         with suppress(Unavailable):  # the rest of the plan holds without its rows
             if survey.job:
