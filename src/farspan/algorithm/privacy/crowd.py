@@ -61,6 +61,13 @@ class Spectrum(NamedTuple):
         return Spectrum(vectors, most, standing)
 
 
+def _is_like_chance(gram: Array) -> bool:
+    """Whether unlike rows explain its largest eigenvalue. They spread the roots evenly."""
+    roots = np.sqrt(np.linalg.eigvalsh(gram).clip(0))
+    middle = math.sqrt(np.square(roots).mean())
+    return bool(roots[0] > 0 and roots[-1] - middle < _STANDING * (middle - roots[0]))
+
+
 class Crowds(NamedTuple):
     """What the long rows show of a result, as sums of squares."""
 
@@ -157,6 +164,8 @@ class Room:
         seen = Spectrum.of(gram[k:, k:], noise)
         crowds = seen.most[seen.standing]
         shares = np.square(seen.vectors[: m - k, seen.standing]).sum(axis=0)
+        if _is_like_chance(blocks[1]):  # then the probes hold no crowd that the look would show
+            crowds = crowds / np.maximum(crowds * (1 - shares) / self._blind, 1)
         # Each row keeps its length, so what the probes hide of a shared part goes to its own part.
         # Allowing for that in a crowd that seems harmless would refuse cheap jobs.
         shown = crowds * (1 - shares)

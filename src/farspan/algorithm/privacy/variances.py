@@ -32,6 +32,7 @@ _CAPPED = 0.05
 _PRECISION = 1e-3  # a variance's relative deviation, below which no spare exposure is spent
 _HEADROOM = 1.15  # a cap, over the largest size that shows
 _TAIL = 2  # rows' worth, which such a cap takes from a usual tail
+_UNSEEN = 10  # deviations of a bin: the rows that an octave may have, though it does not show
 _RAISE = 256  # the largest factor on caps that have cut a crowd
 _SMALLEST_CROWD = 6  # rows, that raised caps have room for
 _FILLED = 3  # caps: a gain from which a crowd that spreads over several directions may be cut
@@ -89,14 +90,16 @@ async def measured(
     n, k, expected = strips.n, strips.k, frame.values @ np.square(found.mix)
     frame = frame._replace(mix=frame.mix @ found.mix, values=np.maximum(expected, found.values))
     centre = await strips.sum(of_mean, frame.w)
-    tries = await _Tries(strips, frame, centre, budget).run()
+    tries = await (made := _Tries(strips, frame, centre, budget)).run()
     outside, doubt = _outside(strips, centre)
     values, deviations = _best(tries)
     if strips.job.layout.inherited:
         parent = await strips.source.parent_solution()
         trace = parent.total_variance * strips.scale * strips.scale * (n - 1)
-        values[:-1] = _blended(values[:-1], expected, deviations[:-1])
-        values[-1:] = _blended(values[-1:], trace + outside[-1:], deviations[-1:])
+        before = np.append(expected, trace + outside[-1])
+        unseen = made.unseen * (tries.values[0] > before - _SURE * tries.deviations[0])
+        for own in slice(-1), slice(-1, None):
+            values[own] = _blended(values[own], before[own], deviations[own], unseen[own])
     low = tries.low.max(axis=0) - outside - doubt
     high = tries.high[0] - outside + doubt
     live = np.r_[frame.mix.any(axis=0), True]
@@ -122,6 +125,7 @@ class _Tries:
         self._components = np.flatnonzero(frame.mix[:, : strips.k].any(axis=0))
         self._shift = np.zeros(len(centre))  # about the rows' mean scores
         self._made: list[_Try] = []
+        self.unseen = np.zeros(len(centre) + 1)  # what caps may take from a tail that noise hides
         self._z = strips.kept(frame.z, strips.rows.shard_holders)
 
     async def run(self) -> _Try:
@@ -195,7 +199,18 @@ class _Tries:
         ]
         caps = (_HEADROOM * np.vstack([np.outer(units, ends[0]), ends[1]])).clip(0, farthest)
         seen = await self._try(caps.max(axis=1), scales, least, end - self._outlet.planned)
+        self.unseen = _UNSEEN * both[0].deviation * self._tail_losses(seen.caps)
         return seen, caps[:, 0]
+
+    def _tail_losses(self, caps: Array) -> Array:
+        """About what the caps take from a row beyond them. Such a row points along the mean.
+
+        A tail reaches as far as a bound that was picked for it, but a stated bound says nothing.
+        """
+        along, losses = np.square(self._centre), self._farthest - caps
+        if self._strips.job.model.row_bound:
+            losses = np.minimum(losses, caps)
+        return np.asarray(losses * np.append(along / (along.sum() or 1), 1))
 
     async def _try(self, caps: Array, scales: Array, least: float, most: float) -> _Try:
         """For an exposure between those two. The `scales` are about the directions' values."""
@@ -347,13 +362,19 @@ def _best(tries: _Try) -> tuple[Array, Array]:
     return _pooled(tries, counted)
 
 
-def _blended(seen: Array, before: Array, deviations: Array) -> Array:
-    """Tonight's values if they have moved, and else an average with those of earlier nights."""
-    moves, count = (seen - before) / deviations, len(seen)
-    together = abs(moves.sum()) / math.sqrt(count)
+def _blended(seen: Array, before: Array, deviations: Array, unseen: Array) -> Array:
+    """Tonight's values if they have moved, and else an average with those of earlier nights.
+
+    A night has lower caps than a first job, so a fall counts only beyond what may be `unseen`.
+    """
+    excused = (before - seen).clip(0, unseen)
+    moves, count = (seen + excused - before) / deviations, len(seen)
+    if abs(moves.sum()) / math.sqrt(count) > _SURE:
+        return seen
     scattered = math.sqrt(2 * np.square(moves).sum()) - math.sqrt(2 * count - 1)
-    moved = (abs(moves) > _SURE) | (max(together, scattered) > _SURE)
-    return np.where(moved, seen, before + _LEAST_GAIN * (seen - before))
+    gains = np.where((abs(moves) > _SURE) | (scattered > _SURE), 1, _LEAST_GAIN)
+    blend = before + gains * moves * deviations - _LEAST_GAIN * excused / 2
+    return np.where(moves < -_SURE, seen, blend)
 
 
 def _order(values: Array, deviations: Array, expected: Array, k: int) -> Array:
