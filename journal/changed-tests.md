@@ -172,3 +172,8 @@ Tiles by column no longer last, and rows have no identities. These tests changed
 | `engine/test_lasting.py` | The counts of reused rows are as exact. Rows that gain entries are now reused, rows are scaled down, and all nodes restart. **A full load must now lay out every row,** where it reused the equal ones. |
 | `engine/test_tile_cache.py` | It keeps its three subjects. It adds random histories, restarts, old disks and lost loads. A day is shed before it expires, and tiles that miss that time must go. |
 | `algorithm/test_grid.py` | The test that nodes keep their strips from night to night went with that feature. |
+
+## Tests that changed with the digest of tiles
+
+The author of this change made this note. `privacy/test_noise.py` took digests of five CSR shards, one of which had indices that did not ascend and so cannot be laid out.
+It now takes those of five valid shards' tiles, which differ in the same ways, and also checks that equal shards have equal digests.
