@@ -20,7 +20,7 @@ _CELL_BYTES = 1 / 1024  # of each of its cells, filled or not
 _COUNT_BYTES = 0.125 + 0.2  # a bit for each entry, and a byte for the usual share that is not 1
 _THIN_PLACE_BYTES = 4
 FLOAT_BYTES = 4
-_BUILD_BYTES_OF_ONES = 5  # of memory for each entry, while a shard without values is laid out
+_BUILD_BYTES_OF_COUNTS = 7  # of memory for each entry, at least, while a shard is laid out
 _TALLY_BYTES = 24  # of a shard's sums for a column, unless it is crowded with counts
 _LOOSE_TALLY_BYTES = 6  # for each entry, in place of those
 _LOADING_BYTES = 4
@@ -77,7 +77,8 @@ def _tightest(
     tile_bytes = _tile_bytes(layout, size, job.weighting)
     usual_bytes = tile_bytes + _tally_bytes(layout, size) + _dense_bytes(layout, size, dense)
     least_cached_bytes = int(_LEAST_SHARE * tile_bytes) + _dense_bytes(layout, size, _LEAST_DENSE)
-    build_bytes = BUILD_BYTES_PER_ENTRY if size.value_bytes else _BUILD_BYTES_OF_ONES
+    real = size.value_bytes == FLOAT_BYTES
+    build_bytes = BUILD_BYTES_PER_ENTRY if real else _BUILD_BYTES_OF_COUNTS
     shards = shard_count(size.rows, int(size.entries / _LEAST_SHARE), job.columns)  # at most
     least_memory_bytes = least_bytes(shape, build_bytes * least.entries // shards)
     version_bytes = copies * _LOADING_BYTES * job.columns * job.k // len(rooms)
