@@ -65,12 +65,15 @@ def joint_fall(old: Array, seen: Array, noise: float) -> float:
 def unused(deviations: Array) -> Array:
     """Whether each mass, in deviations of its noise, is likelier that of no rows than of some.
 
-    Noise alone gives as many negative masses as positive ones of each size.
+    Noise alone gives as many negative masses as positive ones of each size. Where the negative
+    ones of a size are too few to count on, those of all sizes tell how many to expect.
     """
     bins = np.minimum(2 * abs(deviations), _BINS).astype(np.intp)
     above, below = (
         np.bincount(bins[sign * deviations > 0], minlength=_BINS + 1) for sign in (1, -1)
     )
+    chances = exp(-np.square((np.arange(_BINS + 1) + 0.5) / 2) / 2)
+    below = np.maximum(below, (below.sum() * chances / chances.sum()).clip(0, _SEVERAL))
     return np.asarray(2 * deviations <= np.argmax(np.r_[(above > 3 * below)[:-1], True]))
 
 

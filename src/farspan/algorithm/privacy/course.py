@@ -159,7 +159,9 @@ class Course:
             strips.source.converging(self.missed, [each / strips.trace for each in self.rounds])
             earlier = [old.frame, *earlier]
             slow = useful and pace.is_moving and step.values[-1] > _FLAT * step.values[k - 1]
-            slow = bool(slow and not last and len(self.history) > 1)
+            # Only a little is left over before the second forecast.
+            must_wait = to_go > 1 and _GRAM * pace.exposure > self._early_pass / 4 > 0
+            slow = bool(slow and not last and not must_wait and len(self.history) > 1)
             new = await estimate.settled(strips, step, last, base=old.frame if slow else None)
             if slow:
                 faster = await estimate.accelerated(strips, new, earlier, _GRAM * pace.exposure)
