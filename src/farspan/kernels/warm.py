@@ -34,7 +34,7 @@ Task = Callable[[], None]
 
 
 def all_tasks() -> list[Task]:
-    """Other products in floats, and of under 5 columns, compile when a job first needs them."""
+    """Products in floats, which few jobs need, compile on first use."""
     layouts = [partial(_lay_out, crowded, value) for crowded in (True, False) for value in _VALUES]
     kinds = itertools.product((True, False), ("int8", "int16"), _WIDTHS)
     return [
@@ -43,6 +43,7 @@ def all_tasks() -> list[Task]:
         *layouts,
         *(partial(_private_scores, True, m) for m in _WIDTHS),
         *(partial(each, *kind) for kind in kinds for each in _PRODUCTS),
+        *(partial(_few_columns, m) for m in (2, 4)),
         *(
             partial(_loadings, crowded, "int8", m, True)
             for crowded in (True, False)
@@ -121,6 +122,13 @@ def _loadings(crowded: bool, dtype: str, m: int, exact: bool = False) -> None:
         products.loadings([(tiles, _ones(dtype, m))], 0, np.ones(_SIDE), exact=exact)
 
 
+def _few_columns(m: int) -> None:
+    """Thin shards have loops of their own for these, which private jobs use."""
+    _loadings(False, "int8", m, exact=True)
+    for dtype in "int8", "int16":
+        _scores(False, dtype, m)
+
+
 _PRODUCTS = _loadings, _scores
 
 
@@ -134,24 +142,26 @@ def _round() -> None:
 def _pass_over_entries() -> None:
     row, ones = np.arange(_SIDE, dtype=np.int32), np.ones(_SIDE, np.float32)
     logs.log1p(ones)
-    tally.by_band(row, ones, _SIDE, _SIDE)
     _, items, moved = tally.by_band(row, ones.astype(np.int8), _SIDE, _SIDE)
     tally.add_powers(items, moved, np.zeros((_SIDE, 3), np.int64))
     tally.count_long_rows(np.array([0, _SIDE]), row, _SIDE, _SIDE)
     tally.add_counts(items, 1, np.zeros(_SIDE, np.int64))
-    tally.tally(items, ones, _SIDE)
     rows.rewrite((np.arange(2), row, ones), row[:0], row[:0], ones[:0], 1.0, np.float32)
     for values in ones, ones.astype(np.float64):
+        tally.by_band(row, values, _SIDE, _SIDE)
+        tally.tally(items, values, _SIDE)
         lengths.squared_lengths(np.arange(2), values)
 
 
 def _pass_over_matrices() -> None:
     row, ones = np.arange(_SIDE, dtype=np.int32), np.ones(_SIDE, np.float32)
-    products.add_loadings(row[:, None], compact.of(row[:, None], 1))
+    for sums in row[:, None], row[:, None].astype(np.int64):
+        products.add_loadings(sums, compact.of(sums, 1))
     gaussian.normal(Key(bytes(KEY_BYTES)), (1,))
     dense.add_digits(np.zeros((1, _SIDE), np.int64), ones, 1.0, 1.0)
     dense.halves(dense.extremes(ones[:, None]))
     for values in ones, ones.astype(np.float64):
+        dense.extremes(values[:, None])
         dense.column_squares(ones[:, None], values)
         dense.weighted_sum(ones[:, None], values)
     dense.greater_of(ones, 1.0, ones, 1.0, 1.0)
