@@ -1,7 +1,7 @@
 """Threads that work for an event loop.
 
 A job hands over tens of thousands of small pieces of work. `run_in_executor` makes two futures and
-takes several locks for each, which costs three times as much. See journal/event-loop.md.
+takes several locks for each, which costs twice as much. See journal/event-loop.md.
 """
 
 import asyncio
