@@ -56,6 +56,23 @@ def rescale(
     return out
 
 
+def add_to_noise(noise: Array, deviations: Array, sums: Array, unit: float) -> None:
+    """noise = sums * unit + noise * deviations, in float64. The deviations are a column."""
+    check_output("noise", noise, sums.shape, np.dtype(np.float64))
+    _add_to_noise(noise, _of_each_row(deviations, noise), frozen(sums), float(unit))
+
+
+def nearest(a: Array, steps: Array, offset: float = 0.0) -> Array:
+    """The nearest int64 to each value of a / steps + offset. The steps are a column."""
+    out = np.empty(a.shape, np.int64)
+    _nearest(frozen(a, np.float64), _of_each_row(steps, a), float(offset), out)
+    return out
+
+
+def _of_each_row(column: Array, a: Array) -> Array:
+    return frozen(np.broadcast_to(column, (len(a), 1))[:, 0], np.float64)
+
+
 def extremes(a: Array) -> Array:
     """(2, m): each column's greatest and least entry, or 0 if that lies beyond them."""
     out = np.zeros((2, a.shape[1]), a.dtype)
@@ -112,6 +129,22 @@ def _add_digits(total: Array, x: Array, scale: float, base: float, rest: Array) 
                 whole = np.rint(rest[place])
                 digits[place] += np.int64(whole)
                 rest[place] = (rest[place] - whole) * base
+
+
+@kernel
+def _add_to_noise(noise: Array, deviations: Array, sums: Array, unit: float) -> None:
+    for i in range(len(noise)):
+        row, own, deviation = noise[i], sums[i], deviations[i]
+        for j in range(len(row)):
+            row[j] = own[j] * unit + row[j] * deviation
+
+
+@kernel
+def _nearest(a: Array, steps: Array, offset: float, out: Array) -> None:
+    for i in range(len(a)):
+        row, target, step = a[i], out[i], steps[i]
+        for j in range(len(row)):
+            target[j] = np.int64(np.rint(row[j] / step + offset))
 
 
 @kernel

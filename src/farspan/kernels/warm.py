@@ -164,6 +164,9 @@ def _pass_over_matrices() -> None:
         dense.extremes(values[:, None])
         dense.column_squares(ones[:, None], values)
         dense.weighted_sum(ones[:, None], values)
+    for dtype in np.int64, np.float64:
+        dense.add_to_noise(np.ones((1, 1)), np.ones((1, 1)), np.ones((1, 1), dtype), 1.0)
+    dense.nearest(np.ones((1, 1)), np.ones((1, 1)))
     dense.greater_of(ones, 1.0, ones, 1.0, 1.0)
     dense.rescale(row[:, None], (ones, ones[:1]), (ones, ones[:1]), np.float32)
 

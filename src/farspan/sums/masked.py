@@ -53,7 +53,7 @@ class Masks:
         so how a site's part was rounded shows nothing of that part.
         """
         order, counts, dtype = _planes(bits + dropped)
-        lines, counts = integers[order].astype(dtype), counts[dropped:]
+        lines, counts = integers.astype(dtype)[order], counts[dropped:]
         for key, other in self._pairs:
             mask = key.derive(part).integers(lines.shape, dtype)
             (np.add if self._place < other else np.subtract)(lines, mask, out=lines)
@@ -89,7 +89,7 @@ def unmasked(parts: Sequence[Array], bits: Array, width: int) -> Array:
                 plane = np.unpackbits(data[ends[bit] : ends[bit + 1]], count=count * width)
                 byte[: len(plane)] |= plane * np.uint8(1 << bit % 8)
             total[: len(byte)] += byte.astype(dtype) << low
-    lines = np.empty((len(bits), width), np.int64)
-    lines[order] = total.reshape(-1, width)
-    spare = (64 - bits.astype(np.int64))[:, None]
-    return np.asarray(lines << spare >> spare)
+    lines = np.empty((len(bits), width), f"i{dtype.itemsize}")
+    lines[order] = total.view(lines.dtype).reshape(-1, width)
+    spare = (8 * dtype.itemsize - bits).astype(lines.dtype)[:, None]
+    return np.asarray(lines << spare >> spare, np.int64)

@@ -6,6 +6,7 @@ has the same bits, and two different sums never share a draw.
 """
 
 import math
+import operator
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial, reduce
@@ -26,6 +27,7 @@ from farspan.dataflow.blocks import Block, Deferred
 from farspan.dataflow.messages import Message, Split, consult, exchange, pooled
 from farspan.dataflow.site import Site
 from farspan.errors import Refused
+from farspan.kernels.dense import add_to_noise, nearest
 from farspan.kernels.gaussian import normal
 from farspan.keystream import KEY_BYTES, Key, Label
 from farspan.sums.masked import Masks, covered_bytes, public_key, unmasked
@@ -185,10 +187,16 @@ class Outlet:
         def encode(
             part: int, exact: Deferred, forecast: Deferred | None, bits: Callable[[], "_Bits"]
         ) -> bytes:
-            noised = exact() * sums.unit
             if self._private:
-                noised += normal(key.derive(part), noised.shape) * (own * sums.scales(part))
-            return wire.encode(part, noised - forecast() if forecast else noised, bits)
+                own_sums = exact()
+                noised = normal(key.derive(part), own_sums.shape)
+                add_to_noise(noised, own * sums.scales(part), own_sums, sums.unit)
+                del own_sums
+            else:
+                noised = exact() * sums.unit
+            if forecast:
+                noised -= forecast()
+            return wire.encode(part, noised, bits)
 
         async def send(part: int) -> bytes:
             forecast = await route.forecast.part(part) if route and route.forecast else None
@@ -307,10 +315,8 @@ class _Wire(NamedTuple):
 
     def encode(self, part: int, noised: Array, bits: Callable[[], _Bits]) -> bytes:
         """A site's message."""
-        multiples = noised / self.steps(part)
-        if self._dropped:
-            multiples += (2**self._dropped - 1) / 2  # which those bits hold on average
-        integers = np.rint(multiples, out=multiples).astype(np.int64)
+        offset = (2**self._dropped - 1) / 2  # which the dropped bits hold on average
+        integers = nearest(noised, self.steps(part), offset)
         if not self.masks:
             return self._packed(integers)
         lines, places, values = bits()
@@ -326,8 +332,8 @@ class _Wire(NamedTuple):
         if self.masks:
             total = self._unmasked(messages, bits()) * steps
         else:
-            total = reduce(np.add, (self.decode(message, steps) for message in messages))
-        return self._packed(np.rint(total / self.answer_steps(part)).astype(np.int64))
+            total = reduce(operator.iadd, (self.decode(message, steps) for message in messages))
+        return self._packed(nearest(total, self.answer_steps(part)))
 
     def decode(self, message: Message, steps: Array) -> Array:
         """An answer, or a message without masks."""
