@@ -24,6 +24,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 ## Speed and size
 
 - [Speed on one machine](speed.md)
+- [What is left beside the entries: event loops, dense algebra and thin rows](event-loop.md)
 - [The sparse kernel](sparse-kernel.md)
 - [Products with a narrow dense side](integer-products.md)
 - [Making a pass cheaper on the new engine](narrow-passes.md)

@@ -51,7 +51,7 @@ These were counted, not timed one by one. The rest is a long tail. More threads 
 of 3.4 s on 4, 3.5 on 6, and 4.2 on 9 or 14. So the default grows with the root of the job's size.
 
 `--workers` forks after reading, and joins sites in different processes by socket pairs. It halves the job's time.
-It is off by default because the command is meant to be one process.
+A small job stays in one process. One of over 2e9 entries times directions, which takes several seconds, gets a worker for every four cores.
 
 ## A second pass
 
