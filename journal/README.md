@@ -10,6 +10,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Knowing when to stop](stop-rule.md)
 - [Warm starts](warm-starts.md)
 - [Spending fewer rounds and bits](rounds-and-bits.md)
+- [Fewer products in an open job](few-products.md)
 - [Flat spectra](flat-spectra.md)
 - [Dominant directions](dominant-directions.md)
 - [The moments in bands](moments-in-bands.md)

@@ -122,3 +122,11 @@ spectra get more spares. Both let jobs stop sooner, so the trial ran again at fa
 | --- | --- | --- |
 | 3,000 from seed 3000000 on, of all families | none | 7, all with `textbook` |
 | the 600 odd seeds from 4000001 on (nights, four of five with trends), of the real sets and `sunk` | none | none |
+
+## A night with much room
+
+After [the work on products](few-products.md), one of 300 cases from seed 6000000 on stopped falsely. It was a night on Gowalla at k = 31, whose trend left the mean alone. The room was 1.11 times eigenvalue k, so the rule asked for evidence of 3.
+The job stopped at 8, and with another parent at 11. In both, the trend came up a round later. Release 0.6.0 had passed this case only because its trend showed in the very round in which it would have stopped.
+
+A cold job steps all its directions three times, and each may pick up a hidden one. A night steps few besides its scouts. So **a night now asks for four times the evidence**, still up to 30, and both runs find the trend.
+A night with little room is not affected: `benchmarks/night.py`'s default has 0.62, and still takes one round.

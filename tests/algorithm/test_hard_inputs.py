@@ -79,6 +79,16 @@ def test_near_ties_that_lack_the_same_direction_go_on():
     assert unmet(apart[:, [0] * layout.width]) is not None
 
 
+def test_a_night_with_much_room_asks_for_more_evidence():
+    """The figures are those of a night on Gowalla that stopped without its trend."""
+    layout = Layout(3000, 31, SolverSettings(), inherited=39)
+    values = np.r_[np.linspace(2, 1.03, 29), 1.01, 1, np.full(layout.width - 31, 0.89)]
+    residuals = np.full(layout.width, 1e-3)
+    now = Spectrum(values, residuals, residuals, np.ones(layout.width), np.eye(32, layout.width))
+    assert stop.judge([now] * 3, 1.11, layout, 11).searching
+    assert stop.judge([now] * 3, 1.11, layout, 70).unmet is None
+
+
 def test_dominant_directions_cost_no_rounds_and_stay_out_of_the_steps(monkeypatch):
     """Four groups of heavy items, with 10,000 times the variance of the last component."""
     recipe, random = Recipe(60_000, 12_000, 100, "equal", 3, tastes=64), np.random.default_rng(0)

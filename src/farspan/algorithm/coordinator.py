@@ -16,7 +16,7 @@ from farspan.dataflow.messages import MAX_UNPACKED_BYTES
 from farspan.errors import Refused
 
 MOST_ROUNDS = 60
-_FLAT = 0.93  # the last spare's first value over the kth, from which more spares halve the rounds
+_FLAT = 0.91  # the last spare's first value over the kth, from which more spares halve the rounds
 _STEEP = 0.85  # and below which they save none
 _FLOAT32_RANGE = 1e6  # of eigenvalues, beyond which Gram matrices need float64
 _SCORES_RANGE = 1e7  # and beyond which the scores need it too
@@ -134,7 +134,7 @@ class Coordinator:
         inverse = reciprocal(now.values[wanted])
         chance = np.sqrt(self._columns.trace / self._columns.rows * inverse)
         scouting = wanted >= layout.m + layout.found_scouts
-        rung = rounding.rung(chance, now.values[0] * inverse, allowed[wanted], scouting)
+        rung = rounding.rung(chance, now.values[0] * inverse, allowed[wanted], scouting, layout)
         mix_payload, forecast = self._ask_for(wanted, allowed)
         return Decision(
             final=False,

@@ -18,6 +18,7 @@ from farspan.arrays import Array
 _SHARES = np.array([0.35, 0.28, 0.22, 0.17, 0.13])  # of a residual, as its error each way
 _LEFT = np.array([0.2, 0.16, 0.125, 0.1, 0.085])  # of its square, after a step with that error
 _FINE_SHARE = 0.15  # a small job's bytes are cheap, and a flat spectrum's rounds are many
+_WIDE_FLAT_SHARE = 0.12  # with so many components that spares are short, and a round is dear
 _FLAT_NIGHT_SHARE = 0.28  # the search sets its pace
 _MOST_PLANNED_ROUNDS = 4
 _COLD_AIMS, _WARM_AIMS = (0.55, 0.85), (1.1, 0.85)  # for the loads; late rounds gain less
@@ -56,9 +57,11 @@ def _shares(verdict: Verdict, done: int, layout: Layout) -> tuple[Array, int]:
     left = np.tile(_LEFT, (_MOST_PLANNED_ROUNDS, 1)).cumprod(axis=0)  # (rounds, shares)
     rounds = int((need * left[:-1, -1] > 1).sum()) + 1
     rounds = max(rounds, 0 if layout.inherited else COLD_ROUNDS - done)
-    if layout.small or layout.flat:
-        fine = layout.small or not layout.inherited
-        return np.full(layout.width, _FINE_SHARE if fine else _FLAT_NIGHT_SHARE), rounds
+    if layout.small:
+        return np.full(layout.width, _FINE_SHARE), rounds
+    if layout.flat:
+        cold = _WIDE_FLAT_SHARE if layout.m < 2 * layout.k else _FINE_SHARE
+        return np.full(layout.width, _FLAT_NIGHT_SHARE if layout.inherited else cold), rounds
     needs = np.full(layout.width, need)
     needs[: layout.k] = np.maximum(need, verdict.lags / _LAG_AIM / _LAG_AIM)
     return _SHARES[(needs[:, None] * left[rounds - 1, :-1] > 1).sum(axis=1)], rounds

@@ -26,6 +26,7 @@ COARSE = Precision("int8", 2)  # most of a node's sums then fit one byte
 EXACT = Precision("float64", 52)
 LADDER = COARSE, Precision("int8", 7), Precision("int16", 15), EXACT
 _NOISE = 0.08, 0.015, 1e-4  # of all but the last, over the size that chance gives a product
+_INT8_EASING = 2.5  # of the finest column's error, before a large job pays double for all columns
 _FLOAT32_NOISE = 1e-7  # of a residual, over the largest eigenvalue
 _ROUGH_ENOUGH = 2e-3  # an allowed error in which that of int16 is lost
 
@@ -60,10 +61,12 @@ def errors(
     return allowed
 
 
-def rung(chance: Array, largest: Array, allowed: Array, scouting: Array) -> int:
+def rung(chance: Array, largest: Array, allowed: Array, scouting: Array, layout: Layout) -> int:
     """The coarsest of `LADDER` whose noise is within the allowed errors. All are relative."""
+    sparing = not layout.small and allowed.min() > _ROUGH_ENOUGH / 2
+    noises = np.divide(_NOISE, [1, _INT8_EASING if sparing else 1, 1])
     allowed = allowed * np.where(scouting, _SCOUT_EASING, 1)
-    return sum(bool((n * chance + _FLOAT32_NOISE * largest > allowed).any()) for n in _NOISE)
+    return sum(bool((n * chance + _FLOAT32_NOISE * largest > allowed).any()) for n in noises)
 
 
 def rough(rung: int, allowed: Array) -> bool:

@@ -29,6 +29,7 @@ REACH = 1.2  # how many residuals above its value a spare or scout may end, if t
 _NEAREST = 1.02  # a search for a direction closer to eigenvalue k would take too long
 _NO_ROOM = 0.55  # of a direction's eigenvalue: with less room, the summaries have seen it
 _EVIDENCE_AT_FULL_ROOM, _AMPLE_EVIDENCE = 2, 30  # the scouts have a 1 in 500 chance to miss that
+_NIGHTS_EVIDENCE = 4  # times as much, as few of a night's other directions take steps
 _PROOF = 100  # evidence that is enough in any case, unless a spare is rising to that level
 
 
@@ -146,6 +147,7 @@ def _searched(history: Sequence[Spectrum], room: float, layout: Layout, evidence
     warm_rounds = 2 if harmless < _IN_SPAN - VARIANCE_ERROR else 1  # the parent had the others
     fewest = warm_rounds if layout.inherited else COLD_ROUNDS
     needed = _EVIDENCE_AT_FULL_ROOM * excess * excess * excess if rounds >= fewest else np.inf
+    needed *= _NIGHTS_EVIDENCE if layout.inherited else 1
     return bool(evidence >= min(needed, _AMPLE_EVIDENCE))
 
 
