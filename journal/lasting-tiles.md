@@ -18,10 +18,12 @@ A job asks for [the change between that cut and its own](folding-days.md#the-cha
 Nothing is synced, since the checksums find a torn file. Only the same code takes a file up, so it is no stored format.
 
 **A cut's time does not name its rows.** After a restore, the same cutoff can mean fewer loads. So the copy also notes the dataset's id, the last receipt up to the cutoff, and the quarantined rows.
+It also notes the catalogue's digest. Without that, items that were added in another order after a restore got each other's waiting entries.
 The site log's era would have shown a restore too, but it changes when a whole site restarts.
 
 **Erased rows and old days leave by the same patch, and early.** Subtracting a day needs its files, so a node sheds it two hours before it can expire. With nightly jobs, that never comes up.
-Shedding at midnight would have added a patch to every night. An erasure is patched out once it bars earlier cuts, before compaction folds the history that the patch may need.
+Shedding at midnight would have added a patch to every night. The first rule also shed days that were overdue by the node's clock, and the fault campaign showed that every leap then emptied the copy.
+An erasure is patched out once it bars earlier cuts, before compaction folds the history that the patch may need.
 A node that misses those times tries anyway, and deletes what it cannot patch. It does so before it confirms an erasure, and at its start before it is ready.
 
 ## The patch

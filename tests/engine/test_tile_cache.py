@@ -11,6 +11,7 @@ import scipy.sparse as sp
 from farspan.algorithm.layout import shard_count
 from farspan.kernels import products
 from farspan.rows.batch import Batch
+from farspan.rows.expiry import day_of
 from farspan.runtime import lasting
 from farspan.runtime.lasting import Content, Entry, Slot, TileCache
 from farspan.runtime.scratch import Key, Scratch
@@ -121,6 +122,15 @@ def test_a_day_leaves_the_tiles_before_it_expires_and_with_no_job(run):
         assert node.cache.kept_rows() == {"d": 100}
         set_day(2)
         await eventually(lambda: node.rows.store.state.ledger("d").expired)
+        assert await node.job("next") == 100
+
+
+def test_a_clock_that_leaps_by_days_does_not_empty_the_tiles(run, monkeypatch):
+    @run(2)
+    async def story(node):
+        await node.job("first")
+        monkeypatch.setattr(lasting, "day_of", lambda time_us: day_of(time_us) + timedelta(5))
+        await node.cache._confirm()
         assert await node.job("next") == 100
 
 

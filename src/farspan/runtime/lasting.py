@@ -103,7 +103,8 @@ def _history(ledger: Ledger, cut: Cut) -> str:
     times = (receipt.time_us for receipt in reversed(ledger.receipts.values()))
     last_us = next((time_us for time_us in times if time_us <= cut.cutoff_us), 0)
     dataset, left_out = ledger.dataset, ledger.quarantined(cut.cutoff_us)
-    return f"{dataset.id} {dataset.generation} {last_us} {left_out}"
+    items = next((piece.digest for piece in ledger.pieces if piece.stop >= cut.columns), "")
+    return f"{dataset.id} {dataset.generation} {items} {last_us} {left_out}"
 
 
 class TileCache:
@@ -288,10 +289,14 @@ class TileCache:
             return None
         ledger = self.rows.store.state.ledger(cut.dataset)
         cutoff_us, first_day = max(cut.cutoff_us, ledger.barred_us, ledger.erased_us), cut.first_day
-        soon = day_of(self._host.clock.now_us() + _AHEAD_US) - timedelta(GRACE_DAYS)
-        if first_day:
-            expired = ledger.expired and ledger.expired + timedelta(1)
-            first_day = max(filter(None, [first_day, ledger.first_day(soon), expired]))
+        if ledger.expired and ledger.has_expired(first_day):
+            first_day = ledger.expired + timedelta(1)
+        now, soon = (
+            ledger.first_day(day_of(self._host.clock.now_us() + ahead_us) - timedelta(GRACE_DAYS))
+            for ahead_us in (0, _AHEAD_US)
+        )
+        if first_day == now:  # if it is earlier and still stored, this clock has probably leapt
+            first_day = soon
         if (cutoff_us, first_day) == (cut.cutoff_us, cut.first_day):
             return cut
         if cutoff_us not in self.rows.store.state.fences(cut.dataset):
