@@ -43,11 +43,12 @@ So float32 can only gain by fewer operations. The codec takes 2.3 ns a value to 
 
 ## Changes
 
-Only the first changes any bit.
+Only the first two change any bit.
 
 | change | gain by itself |
 | --- | --- |
 | Float64 products use our kernel. | 1.8 times as fast with AVX-512, and as fast with AVX2. Widening 4,096 rows at a time, and not 1,024, gave only 1.5. |
+| The coordinator shares its large products among four threads. | At 50k x 100k and k = 200, a job's decisions took 1.1 to 1.4 s on one thread, and now keep it busy for 0.8. With idle cores they should take 0.9 (modelled). |
 | Threads take work from a plain queue. | A trip costs 25 to 31 µs, for 46 to 67. |
 | A lane stays registered with the loop, and a collected parcel's last frame leaves with the next call. | Parcels of 150 kB: 1.04, 0.90, 0.99, 0.73 and 0.77 of the CPU time, in five pairs of runs of `benchmarks/rpc.py`. |
 | The leader reads other sites' messages itself, where it asked their holder. | 963 calls for the thin job's steps, for 1,332. |
@@ -64,6 +65,7 @@ Only the first changes any bit.
 | attempt | result |
 | --- | --- |
 | Strips twice as wide | The thin job's loops took 13.3 and 14.7 s for 16.8 and 16.7, and all of it 61 and 68 for 66 and 66. Larger temporaries take more fresh pages, owners get less even shares, and every bit changes. |
+| Threads of its own for each of the coordinator's products | On the busy machine, 1.9 s for 1.2. So the caller now takes back any part that no thread has begun, which gave 1.0 to 1.1. |
 | Two threads a node, for four | 64 CPU s for 66, and 7.7 s of wall time for 5. |
 | Adding thin runs in place at every size | With one entry an item, 8 to 46% slower than merging. At 252 columns of int16, 60% slower. |
 | Prefetching a thin entry's row into L1, 24 entries ahead | Scores took 25 to 70% longer. |
@@ -80,4 +82,5 @@ What would still gain is less work:
 
 - A site forecasts its residual from all that it has sent, so the cost grows with the square of the rounds. The coordinator's
   coefficients are a product of one small matrix a round, so a site could carry one block instead. On paper that saves 10 of the filled job's 36 such products.
+- Every site waits for the coordinator's eigenproblems, on one core. They were 40% of its decisions, and are now over half.
 - Every node of a site decodes every step, and every site forms and stores the whole result. A pooled peer does each once.

@@ -13,6 +13,7 @@ from farspan.arrays import Array, reciprocal
 from farspan.codec.exact import pack, unpack
 from farspan.codec.matrices import Rounded, rounded
 from farspan.dataflow.messages import MAX_UNPACKED_BYTES
+from farspan.dataflow.times import times
 from farspan.errors import Refused
 
 MOST_ROUNDS = 60
@@ -227,15 +228,16 @@ class Coordinator:
         before, known = (
             np.pad(a, ((0, len(mix) - len(a)), (0, 0))) for a in (self._mix, self._known)
         )
-        turn, unit = before.T @ self._overlap.basis @ mix, self._span.unit
+        turn, unit = times(before.T, self._overlap.basis, mix), self._span.unit
         if self._history:
             values = self._history[-1].values
-            image = unit @ (unit.T @ (self._scatter.basis @ before)) * reciprocal(values)
+            image = times(unit, times(unit.T, times(self._scatter.basis, before)))
+            image *= reciprocal(values)
             known -= (image - before) * (values > 0)
             passing = np.minimum(values[:, None] * reciprocal(now.values), _MOST_PASSING)
-            self._told, known = self._told @ (turn * passing), known @ (turn * passing)
+            self._told, known = times(self._told, turn * passing), times(known, turn * passing)
         self._mix, self._known = mix, known
-        moves: Array = mix - before @ turn
+        moves: Array = mix - times(before, turn)
         return moves
 
     def _plan(self, now: Spectrum, shares: Array) -> tuple[Columnwise, Array]:
@@ -267,8 +269,8 @@ class Coordinator:
 
     def _essentials(self, moves: Array, wanted: Array) -> tuple[Array, Array]:
         """The mix of the Ritz vectors and their last moves, as in LOBPCG, and whose those are."""
-        moves = self._span.unit @ (self._span.unit.T @ (self._overlap.basis @ moves))
-        squares = (moves * (self._overlap.basis @ moves)).sum(axis=0)
+        moves = times(self._span.unit, times(self._span.unit.T, times(self._overlap.basis, moves)))
+        squares = (moves * times(self._overlap.basis, moves)).sum(axis=0)
         wanted = wanted[(squares > 0)[wanted] & ~self._overlap.cancels(moves, squares)[wanted]]
         return np.hstack([self._mix, moves[:, wanted] / np.sqrt(squares[wanted])]), wanted
 

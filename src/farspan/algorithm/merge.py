@@ -17,6 +17,7 @@ from farspan.codec.matrices import FULL_BITS, Rounded
 from farspan.dataflow.blocks import Block, Deferred, combine, gram_rows, inner
 from farspan.dataflow.messages import Channel, Message, exchange, expect, whole
 from farspan.dataflow.parts import Parts, total
+from farspan.dataflow.times import times
 from farspan.sums.strip_gram import StripGram
 
 _MERGE_BITS = {"fast": 11, "float32": 24, "textbook": FULL_BITS}
@@ -159,13 +160,13 @@ def _top_axes(gram: Array, count: int) -> tuple[Array, Array]:
     short = (gram / gram.trace()).astype(np.float32)
     y = random_bytes((len(gram), count), 0).astype(np.float32)
     for _ in range(_MERGE_PASSES):
-        y = combine([lambda: short], y)
+        y = times(short, y)
         own = inner(y, y, True)
         root = np.linalg.cholesky(own + _RIDGE * own.trace() * np.eye(count))
-        y = combine([partial(np.asarray, y)], np.linalg.inv(root).T)
+        y = times(y, np.linalg.inv(root).T)
     y = y.astype(np.float64)
-    values, mix = principal_axes(y.T @ (gram @ y), count)
-    return values, y @ mix
+    values, mix = principal_axes(times(y.T, times(gram, y)), count)
+    return values, times(y, mix)
 
 
 def _trend(rows: Rows, old_means: Parts) -> Callable[[int], Awaitable[Deferred]]:

@@ -6,6 +6,7 @@ import numpy as np
 
 from farspan.arrays import Array, reciprocal
 from farspan.codec.matrices import mirrored
+from farspan.dataflow.times import times
 
 NULL = 1e-11  # an eigenvalue below this share of the largest counts as zero
 ORTHOGONAL = 1e-3  # the largest entry of W'W - I that a version may have
@@ -34,7 +35,7 @@ class Gram(NamedTuple):
 
     def mixed(self, mix: Array) -> "Gram":
         """That of the basis B @ mix."""
-        return Gram(mix.T @ self.basis @ mix, self.probes @ mix)
+        return Gram(times(mix.T, self.basis, mix), self.probes @ mix)
 
     def cancels(self, mix: Array, squares: Array, most: float = _MOST_CANCELLING) -> Array:
         """Which of the `squares` of B @ mix are small differences of large terms."""
@@ -61,12 +62,12 @@ class Span(NamedTuple):
     @staticmethod
     def of(unit: Array, scatter: Array) -> "Span":
         """From B'CB."""
-        return Span(unit, unit.T @ scatter @ unit)
+        return Span(unit, times(unit.T, scatter, unit))
 
     def extended(self, scatter: Array, overlap: Array, precise: bool) -> "Span":
         """With the columns that B'CB and B'B have gained."""
         unit, old = orthonormal(overlap, precise, self.unit), len(self.scatter)
-        rows = unit[:, old:].T @ scatter @ unit
+        rows = times(unit[:, old:].T, scatter, unit)
         return Span(unit, np.block([[self.scatter, rows[:, :old].T], [rows]]))
 
 
@@ -82,15 +83,15 @@ def orthonormal(overlap: Array, precise: bool, known: Array | None = None) -> Ar
     mix = np.pad(known, ((0, len(overlap) - len(known)), (0, 0)))
     for first in range(len(known), len(overlap), _CHUNK):
         span = slice(first, first + _CHUNK)
-        along = mix.T @ overlap[:, span] * scale[span]
-        new = -mix @ along
+        along = times(mix.T, overlap[:, span]) * scale[span]
+        new = times(mix, -along)
         new[span] += np.diag(scale[span])
         own = overlap[span, span] * scale[span] * scale[span, None] - along.T @ along
-        terms = new.T * squares.clip(0) @ new + np.diag(scale[span] == 0)
+        terms = times(new.T * squares.clip(0), new) + np.diag(scale[span] == 0)
         even = np.linalg.inv(np.linalg.cholesky(terms))
         size, axes = np.linalg.eigh(even @ own @ even.T)
         keep = size > _INDEPENDENT
-        mix = np.hstack([mix, new @ (even.T @ axes[:, keep] / np.sqrt(size[keep]))])
+        mix = np.hstack([mix, times(new, even.T @ axes[:, keep] / np.sqrt(size[keep]))])
     return mix
 
 
@@ -111,7 +112,7 @@ def eigenpairs(span: Span, count: int) -> tuple[Array, Array]:
     faint = real & (values < zero / NULL * _FAINT)
     real[faint] = values[faint] > zero / 300 * np.square(unit @ vectors[:, faint]).sum(axis=0)
     values, null = values[real][::-1][:count], unit @ vectors[:, ~real]
-    vectors = unit @ vectors[:, real][:, ::-1][:, :count]
+    vectors = times(unit, vectors[:, real][:, ::-1][:, :count])
     if len(values) < count:
         vectors = np.hstack([vectors, null @ np.linalg.eigh(null.T @ null)[1]])[:, :count]
     vectors = np.pad(vectors, ((0, 0), (0, count - vectors.shape[1])))
