@@ -16,6 +16,7 @@ from farspan.kernels.device import CPU
 from farspan.kernels.gpu import Gpu
 from farspan.kernels.narrow import real_type
 from farspan.kernels.products import Narrow, add_scores, mapped, rows_of, scores, transposed
+from farspan.node import device as node_device
 from tests.kernels.test_products import KINDS, as_records, dense, product_bits, shard, summed, tiled
 from tests.support.gpu import AnyCard, needs_any_card
 
@@ -161,6 +162,13 @@ def test_threads_share_one_copy_which_goes_with_its_arrays(card, monkeypatch):
     assert len(copies) == 1 and card.held
     tiles = w = None
     assert not card.held
+
+
+def test_a_node_tries_every_way_of_summing_before_it_trusts_a_card(card, monkeypatch):
+    monkeypatch.setattr(node_device, "Card", lambda: card)
+    assert isinstance(node_device.open_device("gpu"), Gpu)
+    ways = {name.rpartition("_")[2] for name in card.launched}
+    assert ways >= {"fastest", "order", "rounded", "exact"}
 
 
 def test_streamed_shards_leave_nothing_on_the_card(card):

@@ -10,8 +10,10 @@ from farspan.kernels import products
 from farspan.kernels.card import Card
 from farspan.kernels.device import CPU, Device
 from farspan.kernels.gpu import Gpu
+from farspan.kernels.products import Summing
 
 _ROWS, _COLUMNS, _WIDTH = 200, 512, 64
+_STEP = 2.0**-10  # of the loadings
 
 logger = logging.getLogger(__name__)
 
@@ -34,12 +36,18 @@ def open_device(kind: DeviceKind) -> Device:
 
 
 def _trial(device: Device) -> list[bytes]:
-    """Both products, as exact sums and as chains."""
+    """Both products of weighted counts, in every way of summing."""
     rows, indices = np.nonzero(noise((_ROWS, _COLUMNS), 0) > 0)
-    indptr, ones = np.searchsorted(rows, np.arange(_ROWS + 1)), np.ones(len(rows), np.float32)
-    tiles, results = products.lay_out(indptr, indices, ones, _COLUMNS, _COLUMNS), []
-    for dtype in np.int8, np.int16:
-        z = products.scores(tiles, products.narrow(noise((_COLUMNS, _WIDTH), 1), dtype), device)
+    indptr, counts = np.searchsorted(rows, np.arange(_ROWS + 1)), 1 + (rows + indices) % 3
+    tiles = products.mapped(products.lay_out(indptr, indices, counts, _COLUMNS, _COLUMNS), np.sqrt)
+    results, grid = [], np.full(_COLUMNS, _STEP)
+    for dtype, summing in (
+        ("i1", Summing.FASTEST),
+        ("i1", Summing.ROUNDED),
+        ("i2", Summing.IN_ORDER),
+    ):
+        w, z = products.narrow(noise((_COLUMNS, _WIDTH), 1), dtype), np.zeros((_ROWS, _WIDTH), "f4")
+        products.add_scores([(tiles, z)], 0, w, device, summing)
         pair = products.transposed(tiles), products.narrow(z, dtype)
-        results += [z, *products.loadings([pair], 0, np.ones(_COLUMNS), device)]
+        results += [z, *products.loadings([pair], 0, grid, device, summing is Summing.ROUNDED)]
     return [array.tobytes() for array in results]
