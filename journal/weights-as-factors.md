@@ -19,6 +19,7 @@ The products apply the rows' factors r and the items' factors c to their dense s
 
 A site's sums must not depend on which node has which shard. Each shard used to keep 24 bytes a column for that, and all of them were sent and added in order.
 Counts are now summed in integers, for each node. A term has 32 bits, and its square is added as two words. The spread is taken from those exactly, so a constant column has none.
+The total has a second word. With one, a unit norm left small terms so few bits that means were off by up to 1.2e-4, where 1.2e-7 is promised.
 Thin rows and real values keep the ordered sums, since no one unit suits them.
 
 | tally of counts, with decoding | CPU ns an entry |

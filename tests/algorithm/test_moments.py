@@ -10,7 +10,7 @@ from farspan.algorithm import moments
 from farspan.dataflow.messages import Message
 from farspan.dataflow.site import Address
 from farspan.kernels import logs, products
-from farspan.kernels.tally import Tally, add_words
+from farspan.kernels.tally import WORDS, Tally, add_words
 from farspan.sim.inprocess import fit
 from farspan.specs import SolverSettings, Weighting
 from farspan.weighting import inverse_frequency, weigh
@@ -81,7 +81,7 @@ def test_counts_are_tallied_exactly_however_large_and_alike(scaled):
     x[:, :3], x[7, 1], x[:, 2] = 65_535, 65_534, 0
     factors, rows = 2.0 ** -rng.integers(1 + scaled, size=5000), sp.csr_array(x)
     tiles = products.lay_out(rows.indptr, rows.indices, rows.data, 60, WIDTH)
-    add_words(tiles, unit, factors if scaled else None, sums := np.zeros((60, 4), np.int64))
+    add_words(tiles, unit, factors if scaled else None, sums := np.zeros((60, WORDS), np.int64))
     for column, *found in zip(x.T * factors, *moments.tally_of_words(sums, unit), strict=True):
         own = [Fraction(value) for value in column if value]
         spread = sum(value**2 for value in own) - sum(own) ** 2 / max(len(own), 1)

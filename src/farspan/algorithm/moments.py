@@ -77,7 +77,7 @@ def shard_part(
 
 def tally_of_words(sums: Array, unit: float) -> Tally:
     """From the sums of `add_words`, whose terms count units. The spreads cancel no digits."""
-    count, total, high, low = sums.T
+    count, total, high, low, left_over = sums.T
     mask, (mean, rest) = (1 << WORD_BITS) - 1, np.divmod(total, count.clip(1))
     # The squares about that whole mean are the plain ones less mean * (total + rest).
     upper, lower = (total + rest) >> WORD_BITS, (total + rest) & mask
@@ -85,7 +85,7 @@ def tally_of_words(sums: Array, unit: float) -> Tally:
     low = low - (product & mask)
     high = high - mean * upper - (product >> WORD_BITS & mask) + (low >> WORD_BITS)
     spread = high * 2.0**WORD_BITS + (low & mask) - rest * (rest / count.clip(1))
-    return Tally(count, total * unit, spread.clip(0) * unit * unit)
+    return Tally(count, (total + left_over * 2.0**-WORD_BITS) * unit, spread.clip(0) * unit * unit)
 
 
 def band_of(band: int, span: slice, part: Stored) -> Arrays:

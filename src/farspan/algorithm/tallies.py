@@ -17,12 +17,10 @@ from farspan.codec.multiples import narrowest
 from farspan.dataflow.parts import Parts, on_every_node
 from farspan.dataflow.site import Arrays, Stored
 from farspan.kernels import products
-from farspan.kernels.tally import WORD_BITS, Tally, add_words
+from farspan.kernels.tally import WORD_BITS, WORDS, Tally, add_words
 from farspan.kernels.values import MOST_CODES
 from farspan.specs import Weighting
 from farspan.weighting import divisors
-
-_WORDS = 4  # for each column, as in `add_words`
 
 
 class Tallies:
@@ -45,9 +43,9 @@ class Tallies:
         self._parts.drop()
 
     def _add_up(self, band: int, parts: list[Arrays]) -> Tally:
-        words = [np.array(part[:_WORDS], np.int64) for part in parts if len(part[0])]
+        words = [np.array(part[:WORDS], np.int64) for part in parts if len(part[0])]
         tallies = [moments.tally_of_words(np.sum(words, axis=0).T, self._unit)] if words else []
-        if others := [part[_WORDS:] for part in parts if part[_WORDS:]]:
+        if others := [part[WORDS:] for part in parts if part[WORDS:]]:
             tallies.append(moments.site_tally(others))
         own = moments.merged(tallies)
         if self._item_factors is None:
@@ -65,7 +63,7 @@ class Tallies:
         )
 
     async def _on_this_node(self, band: int) -> Arrays:
-        """The `_WORDS` sums of its counts, which may be empty, and any others' `band_part`."""
+        """The `WORDS` sums of its counts, which may be empty, and any others' `band_part`."""
         span, shards, others = self._layout.band(band), self._parts.units, {}
         if not self._matrix.counts:
             parts = await self._parts.local(
@@ -73,7 +71,7 @@ class Tallies:
             )
             others = {shard: part for shard, part in zip(shards, parts, strict=True) if part}
         counts = [shard for shard in shards if shard not in others]
-        words = await self._words(band, counts) if counts else [np.empty(0, np.int8)] * _WORDS
+        words = await self._words(band, counts) if counts else [np.empty(0, np.int8)] * WORDS
         return [
             *words,
             *(await self._site.compute(moments.band_part, others, span) if others else []),
@@ -83,7 +81,7 @@ class Tallies:
         site, matrix, span = self._site, self._matrix, self._layout.band(band)
 
         async def of_some(first: int) -> Array:
-            sums = np.zeros((span.stop - span.start, 4), np.int64)
+            sums = np.zeros((span.stop - span.start, WORDS), np.int64)
             for shard in shards[first::groups]:
                 tiles = await matrix.raw.here(shard, partial(products.some_columns, span))
                 await site.compute(

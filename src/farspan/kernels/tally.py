@@ -14,6 +14,7 @@ from farspan.kernels.vectors import append, prefetch
 
 CARRY = 256
 WORD_BITS = 32
+WORDS = 5  # sums for each column, in `add_words`
 
 
 class Tally(NamedTuple):
@@ -89,15 +90,15 @@ def add_sizes(piece: Piece, item_factors: Array, squares: Array, peaks: Array) -
 
 
 def add_words(tiles: Tiles, unit: float, row_factors: Array | None, sums: Array) -> None:
-    """Add a shard with a table to its columns' int64 sums (columns, 4), exactly.
+    """Add a shard with a table to its columns' int64 sums (columns, WORDS), exactly.
 
-    A term is a value times any factor of its row, in whole units that fit a word.
-    The sums are the number of
-    terms, their total, and the totals of their squares' high and low words.
+    A term is a value times any factor of its row, rounded to whole units that fit a word. The sums
+    are the number of terms, their total, the totals of their squares' high and low words, and the
+    next word of what the rounding has left over, without which small terms' means would be rough.
     """
     (rows, columns, _, width), table, index, data = map(frozen, tiles)
     assert len(table) and width == SLAB
-    check_output("sums", sums, (columns, 4), np.dtype(np.int64))
+    check_output("sums", sums, (columns, WORDS), np.dtype(np.int64))
     if row_factors is not None and len(row_factors) != rows:
         raise ValueError(f"{len(row_factors)} factors came with {rows} rows")
     factors = (np.ones(rows) if row_factors is None else row_factors) / unit
@@ -134,6 +135,7 @@ def _add_term(value: float, times: np.uint64, sums: Array, column: int) -> None:
     sums[own, 1] += times * term
     sums[own, 2] += times * (term * term >> np.uint64(WORD_BITS))
     sums[own, 3] += times * np.uint32(term * term)
+    sums[own, 4] += times * np.uint64(np.int64((value - np.int64(term)) * 2.0**WORD_BITS))
 
 
 @kernel

@@ -93,7 +93,7 @@ def _lay_out(crowded: bool, value: float) -> None:
         ):
             tally.add_sizes(own, np.empty(0), *np.zeros((2, _SIDE)))
     if products.is_counts(tiles):
-        tally.add_words(tiles, 1.0, None, np.zeros((_SIDE, 4), np.int64))
+        tally.add_words(tiles, 1.0, None, np.zeros((_SIDE, tally.WORDS), np.int64))
         patch.patched(tiles, np.arange(_SIDE), products.entries(tiles), _SIDE, _SIDE)
     rows.Renumbering(np.arange(1), _SIDE).rows(*products.entries(tiles))
 
