@@ -7,7 +7,8 @@ A prototype on 100,000 x 2,000 at k = 24 and 48 kept the contract on 240 nights 
 
 The floor for a night whose figures are measured is three reads: the parent's scores, the residuals, and the steps' scores.
 
-Unless noted, each figure below is one run in one process, with six sites, on a busy machine. Rounds, widths and bits repeat exactly. The inputs:
+Unless noted, each figure below is one run in one process, with six sites, on a busy machine. Rounds, widths and bits repeat exactly.
+A round's miss is measured against the job's last round, not against exact PCA. The inputs:
 
 | name | rows | k |
 | --- | --- | --- |
@@ -24,8 +25,8 @@ A product counts here as a quarter of a wide one up to width 32, and by its widt
 | job | before | now | goal |
 | --- | --- | --- | --- |
 | real, a night | 13 reads, worth 5.7; one was in float32 | 8 reads, worth 3.5; 1 round, 4.1 bits | 3 or 4 reads, worth 2 to 3: **missed** |
-| the same on 40M rows (modelled) | the same | 5.2 reads, worth 2.8 | |
-| real, cold | 15 reads in 3 rounds, worth about 12 | 10.8 reads, worth 8.4; 4 rounds, 19.9 bits | worth 5 to 7: **missed** |
+| the same on 40M rows, whose longest row asks for a fifth of them (modelled) | the same | 5.6 reads, worth 2.9 | |
+| real, cold | 15 reads, worth 12.6 (counted for 3 rounds) | 10.8 reads, worth 8.4; 4 rounds, 19.9 bits | worth 5 to 7: **missed** |
 | filled, cold | 22 reads, 6 rounds, 39.2 bits | 14 reads, 3 rounds, 34.6 bits | |
 
 ## The last check needs no product
@@ -98,6 +99,7 @@ We had expected most from the heavy items' axes. But the slow directions are wea
 
 The merge cannot tell when to widen: its last spare is at 75% of its kth eigenvalue on "filled", and 74% on "real". Rayleigh-Ritz on all rows in a wider start can: 95% against 69%.
 So the merge sends the wider start, and the coordinator chooses. That and the third pass gained "real" nothing, for 0.6 of a product. They are kept for jobs with k of 128 or more that would sample over a quarter of their rows.
+Where the spectrum then proves steep, they cost 2.4 products and save no round: 400,000 x 80,000 takes three as before, with Zipf or equal items, and about 3% fewer bits.
 
 With 50,000 such rows, the estimate after three rounds was 0.106%. So a flat job with fewer spares than components rounds at 12%: 3 rounds and 40.2 bits, for 4 and 42.8. The figures for "filled" above are at 15%.
 There the finest column also put the last products in int16, and their forecasts in float32. A large job now stays with int8 until its noise is 2.5 times that column's error. By itself that took 47 CPU seconds for 52, and raised the estimate by 3%.

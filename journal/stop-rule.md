@@ -129,4 +129,4 @@ After [the work on products](few-products.md), one of 300 cases from seed 600000
 The job stopped at 8, and with another parent at 11. In both, the trend came up a round later. Release 0.6.0 had passed this case only because its trend showed in the very round in which it would have stopped.
 
 A cold job steps all its directions three times, and each may pick up a hidden one. A night steps few besides its scouts. So **a night now asks for four times the evidence**, still up to 30, and both runs find the trend.
-A night with little room is not affected: `benchmarks/night.py`'s default has 0.62, and still takes one round.
+A night with little room is not affected: `benchmarks/night.py`'s default has 0.62, and still takes one round. With 2% changed at k = 64, Gowalla and CiteULike-a take three rounds, where we had recorded two.
