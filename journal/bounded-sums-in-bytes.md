@@ -11,7 +11,7 @@ These are CPU seconds of that night in one process and one thread, under cProfil
 | --- | --- | --- | --- |
 | Sparse products | 8.6 | 3.4 | Scores and directions in single bytes. The new tiles have a share in this. |
 | Weighing and bounding | 1.5 | 0 | A table, and a factor for each row |
-| Rows' lengths and the digest | 1.8 | 0.3 | One compiled loop, and GMAC of the tiles |
+| Rows' lengths and the digest | 1.8 | 0.3 | One compiled loop, and GMAC of the tiles. The 0.3 is modelled from the next table. |
 | Items' sums | 1.9 | 0.45 | One compiled loop, into sums for each node |
 | Rows' sizes over the items' scales | 2.6 | 0.46 | One compiled loop |
 | Rounding the rows' small parts | 3.9 | 0.68 | One compiled loop |
@@ -53,6 +53,9 @@ That limit now cuts large values, for which there was a second sparse product. O
 
 Directions had two bytes wherever their variances ranged over 100, which is usual for counts of Zipf items. One byte turns a direction by a squared sine of about 7e-5, by calculation.
 So the limit is now 1,000, unless the least variance may be only a floor.
+
+Cold jobs on 60,000 x 3,000 at k = 64, with an exposure of 300 and two secrets each, missed 0.68 and 0.80% with two bytes throughout. They missed 0.79 and 0.78% with one-byte scores, and 0.72 and 0.70% with one-byte directions too.
+So a loss would be under the spread of 0.1%. Their variances ranged over only 54.
 
 ## A gap in the proof, and a wrong first answer
 

@@ -21,7 +21,8 @@ def test_a_night_finds_a_trend_on_items_that_its_counts_miss():
 
 @known(reason="the probes show this trend a third too strong, and the night cannot search")
 def test_a_night_without_spare_pays_nothing_for_a_trend_under_its_components():
-    assert_no_dearer_without_spare(0.7)
+    for secret in range(12):
+        assert_no_dearer_without_spare(0.7, secret)
 
 
 @known(reason="a night without news saves the exposure, so the crowd is only in its unseen_cost")

@@ -57,9 +57,9 @@ def test_a_night_that_cannot_afford_to_hunt_prices_the_trend_until_one_can():
     assert np.square(private(sites, 16, night).components @ trend).sum() > 0.8
 
 
-def assert_no_dearer_without_spare(strength):
+def assert_no_dearer_without_spare(strength, secret=0):
     sites, parent = with_a_trend(strength, [1])[0], calm()[1]
-    night = private(sites, 16, parent, allowance=NOTHING_SPARE)
+    night = private(sites, 16, parent, allowance=NOTHING_SPARE, secret=secret)
     assert night.solution.quality.privacy_cost < parent.solution.quality.privacy_cost + 0.005
 
 

@@ -21,6 +21,8 @@ from farspan.kernels.tally import add_sizes
 
 _PIECE_ENTRIES = 2**19  # with fewer, threads would wait for the interpreter
 
+_LIGHTER_AS_TILES = 8
+
 Entries = tuple[Array, Array, Array]
 """The indptr, indices and values of CSR rows."""
 Map = Callable[[Array], Array]
@@ -51,6 +53,11 @@ class Matrix:
     maps: tuple[Map, ...] = ()  # f, step by step
     row_factors: Parts | None = None  # r, by shard: one array of positive float64 numbers
     item_factors: Array | None = None  # c
+
+    @property
+    def walk_bytes(self) -> int:
+        """The memory for going through a shard's `pieces`. Counts are never decoded whole."""
+        return self.task_bytes // (_LIGHTER_AS_TILES if self.counts else 1)
 
     def mapped(self, name: str, f: Map) -> "Matrix":
         """With a further step of f."""
@@ -136,7 +143,7 @@ class Matrix:
         async def of_shard(shard: int) -> Arrays:
             return await self.site.compute(measure, await self.raw(shard), await self.r(shard))
 
-        return self._parts("sizes", of_shard, self.task_bytes)
+        return self._parts("sizes", of_shard, self.walk_bytes)
 
     async def r(self, shard: int) -> Array | None:
         """A shard's row factors, if there are any."""

@@ -7,7 +7,7 @@ import numpy as np
 from farspan.kernels.jit import Array, aligned, element, frozen, inlined, kernel, pasted
 from farspan.kernels.lanes import LANES, lane_max, maximum, repeated
 from farspan.kernels.matmul import PANEL
-from farspan.kernels.short_matmul import _add_pairs as add_pairs
+from farspan.kernels.short_matmul import add_pairs
 from farspan.kernels.vectors import (
     FLOAT64,
     INT32,

@@ -53,7 +53,7 @@ def add_short_product(out: Array, a: Array, b: Array, blank: bool = False) -> No
 
 
 @operation
-def _add_pairs(_: Any, total: Any, pairs: Any, factors: Any) -> Any:
+def add_pairs(_: Any, total: Any, pairs: Any, factors: Any) -> Any:
     """total + each two neighbours of `pairs` times the two halves of `factors`. On x86, pmaddwd."""
 
     def build(_: Any, builder: Any, __: Any, arguments: Any) -> Any:
@@ -141,12 +141,12 @@ def _tile(out: Array, left: Any, first: int, right: Any, column: int, lanes: int
             prefetch(out, element(places, row) * n + column + line)
     for _ in range(depth):
         terms = load_lanes(panels, place, lanes)
-        s0 = _add_pairs(s0, terms, element(pairs, at))
-        s1 = _add_pairs(s1, terms, element(pairs, at + depth))
-        s2 = _add_pairs(s2, terms, element(pairs, at + 2 * depth))
-        s3 = _add_pairs(s3, terms, element(pairs, at + 3 * depth))
-        s4 = _add_pairs(s4, terms, element(pairs, at + 4 * depth))
-        s5 = _add_pairs(s5, terms, element(pairs, at + 5 * depth))
+        s0 = add_pairs(s0, terms, element(pairs, at))
+        s1 = add_pairs(s1, terms, element(pairs, at + depth))
+        s2 = add_pairs(s2, terms, element(pairs, at + 2 * depth))
+        s3 = add_pairs(s3, terms, element(pairs, at + 3 * depth))
+        s4 = add_pairs(s4, terms, element(pairs, at + 4 * depth))
+        s5 = add_pairs(s5, terms, element(pairs, at + 5 * depth))
         at, place = at + 1, place + lanes
     own, count = load_lanes(scales, column, lanes), n - column
     _finish(out, places[first] * n + column, count, s0, row_scales[first], own, lanes)

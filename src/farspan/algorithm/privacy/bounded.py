@@ -22,10 +22,10 @@ from farspan.kernels import products
 from farspan.kernels.bounds import WEIGHTS, add_ranges, add_signed_sums, add_weighted_sizes
 from farspan.kernels.integers import integers, outer_sum, squared_rows
 from farspan.kernels.products import Narrow, Piece
+from farspan.kernels.values import HEAVIEST
 
 _ENTRY_BITS = 22  # of a value in an item's sum, and of a row's part in `vectors`
 _SCORE_BITS = 14  # of a row's part in a Gram matrix
-_MOST_WEIGHT = 2**15 - 1  # to which `Rows.exact_loadings` cuts an entry's
 _BYTE = 127  # the largest score in a large job's pass
 _FINE_LENGTH = 256 * _BYTE  # of a row's scores in any other pass, where they have two bytes
 _MOST_FINE = 2**27  # entries, above which a job is large
@@ -183,9 +183,8 @@ def item_sums(matrix: Matrix, name: str, bounds: tuple[float, float]) -> Sum:
             inputs = await matrix.raw(shard), await matrix.r(shard)
             free.append(await site.compute(add, *inputs, free.pop() if free else None))
 
-        await site.each(
-            matrix.raw.units, one, site.fitting(matrix.task_bytes + 16 * layout.columns)
-        )
+        at_once = site.fitting(matrix.walk_bytes + 16 * layout.columns)
+        await site.each(matrix.raw.units, one, at_once)
         return [await site.compute(_added, free, (layout.columns, 2))]
 
     async def on_this_node(band: int) -> Arrays:
@@ -263,14 +262,15 @@ class Lines:
         self._largest = math.inf if self._fine else _HEADROOM * value_bound
         wide = np.isfinite(scales).sum() > _WIDE * (rows.layout.k + _FEWEST_SPARES)
         self.cuts = bool(wide and self._fine)
-        weights = item_weights(rows.matrix.item_factors, scales, support)
+        weigh = partial(rows.site.compute, item_weights, rows.matrix.item_factors, scales, support)
 
-        def measure(tiles: Arrays, factors: Array | None) -> Array:
+        def measure(weights: Array, tiles: Arrays, factors: Array | None) -> Array:
             sizes = row_sizes(products.pieces(tiles), products.rows_of(tiles), weights, self.cuts)
             return np.asarray(sizes * rows.scale * (1 if factors is None else factors[:, None]))
 
         async def part(shard: int) -> Deferred:
-            return partial(measure, await rows.tiles(shard), await rows.matrix.r(shard))
+            weights = await rows.site.shared.run("weights of sizes", weigh)
+            return partial(measure, weights, await rows.tiles(shard), await rows.matrix.r(shard))
 
         self.sizes = cached(rows.site, "sizes of tiles", rows.shard_holders, Block(8, part))
         """As by `row_sizes`."""
@@ -306,7 +306,7 @@ class Lines:
         """
         rows, site, width, fine = self._rows, self._rows.site, scores.width, self._fine
         top = cap * min(self._largest / least, 1)
-        unit = top / (_MOST_WEIGHT * (_FINE_LENGTH if fine else _BYTE) * _SCALE_STEPS)
+        unit = top / (HEAVIEST * (_FINE_LENGTH if fine else _BYTE) * _SCALE_STEPS)
 
         def rounded(make: Deferred, sizes: Deferred) -> Narrow:
             return _directions(make(), cap / self.reach(sizes(), breadth, least, LOWEST), fine)

@@ -134,7 +134,7 @@ class BoundedSnapshot(Snapshot):
         async def make() -> bytes:
             return pack(await summed())
 
-        summed = total(self._site, "digest", raw.raw.units, term, read_bytes=raw.task_bytes)
+        summed = total(self._site, "digest", raw.raw.units, term, read_bytes=raw.walk_bytes)
         return (await note(self._site, "digest", 0, make)).arrays(("f8", 16))[0]
 
     async def _note_bounded(
