@@ -65,6 +65,9 @@ On 1,000 rows of 150 counts, it moved the *other* rows' part of a pass by 0.02% 
 The first answer was to let rows fill only 99.2% of their bound. That was wrong, since the move grows with the shard, and other sums still passed their bounds.
 A private job's scores are now summed in a way that no layout changes. `tests/privacy/test_release.py` turns a shard of 6,000 rows into floats, and finds every other part unmoved to the bit.
 
+Summing the items for each node brought a bug of its own. The sum was cached under a name without the node's shards, so after a node's loss a job could count some shards twice or not at all.
+`tests/algorithm/test_attempts.py` found that, and the name now follows the shards.
+
 ## What new noise showed
 
 Any change of a released value redraws all later noise, and seven tests of accuracy then failed. Each ran again with six other secrets, on the old code and on the new.

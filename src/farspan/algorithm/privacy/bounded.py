@@ -5,6 +5,7 @@ asks one thing of its caller: line i of a block over the shards is made from row
 values alone. Parts are rounded to integers first, so no row changes how another is rounded.
 """
 
+import hashlib
 import math
 from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
@@ -189,7 +190,7 @@ def item_sums(matrix: Matrix, name: str, bounds: tuple[float, float]) -> Sum:
 
     async def on_this_node(band: int) -> Arrays:
         span = layout.band(band)
-        return await site.kept(f"tally of {name}", 0, tally, None, lambda own: [own[0][span]], True)
+        return await site.kept(kept_as, 0, tally, None, lambda own: [own[0][span]], True)
 
     async def part(band: int) -> Deferred:
         parts = [own for (own,) in await by_node(band)]
@@ -198,6 +199,8 @@ def item_sums(matrix: Matrix, name: str, bounds: tuple[float, float]) -> Sum:
     def scales(band: int) -> Array:
         return np.ones((layout.band(band).stop - layout.band(band).start, 1))
 
+    # The cache outlasts this attempt, and the next may give the node other shards.
+    kept_as = f"tally of {name} {hashlib.sha256(str(matrix.raw.units).encode()).hexdigest()}"
     by_node = on_every_node(site, f"sums of {name}", on_this_node)
     return Sum(part, 2, scales, step, bounds[0], most * step)
 
