@@ -72,6 +72,7 @@ class Course:
         self._has_same_items = self.warm and _catalogue_change(strips) <= self.job.settings.loss
         self.history: list[float] = []
         self.missed: float | None = None
+        self._noise_cost = 0.0  # by the last pass
         self._early_pass = 0.0  # the most for each pass before a second forecast, if one comes
         worth = max(self.job.settings.loss / 2, _WORTH * self.before)
         self.watch = Watch(strips, self.probes, parent.lookout if parent else None, worth)
@@ -155,7 +156,7 @@ class Course:
             last = pace.note(step.moved * flat, step.cost * flat, self.spare, self._may_leap(step))
             strips.loud |= not self.warm and len(self.history) > 2 and step.cost > _LOUD
             self.history.append(float(step.values[:k].sum()))
-            self.missed = pace.missed
+            self.missed, self._noise_cost = pace.missed, step.cost
             strips.source.converging(self.missed, [each / strips.trace for each in self.rounds])
             earlier = [old.frame, *earlier]
             slow = useful and pace.is_moving and step.values[-1] > _FLAT * step.values[k - 1]
@@ -188,9 +189,10 @@ class Course:
             dose = dose._replace(errors=estimate.errors(self.strips, old, _NIGHTLY_TURN))
         elif not self.warm and self.rounds:
             dose = dose._replace(errors=estimate.errors(self.strips, old, _TURN))
-        is_blind = not (self.warm or self.history or self.strips.loud)
+        is_blind = not (self.warm or self.rounds or self.strips.loud)
+        bare = is_blind and self._noise_cost < self.job.settings.loss
         rough = exposure < _LIGHT * pace.horizon
-        return dose._replace(slack=pace.moved / 4, rough=rough, bare=is_blind)
+        return dose._replace(slack=pace.moved / 4, rough=rough, bare=bare)
 
     def pace(self, exposure: float, first: float, opening: int = 0) -> Pace:
         """For passes that share an exposure. A night's are averaged with those of many others."""
