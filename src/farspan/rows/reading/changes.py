@@ -9,6 +9,7 @@ import secrets
 from collections.abc import Sequence
 from datetime import date
 from functools import partial
+from itertools import takewhile
 from typing import NamedTuple
 
 import numpy as np
@@ -148,6 +149,10 @@ class _Days(NamedTuple):
     def between(cls, ledger: Ledger, old: Cut, held: Held, new: Cut) -> "_Days":
         writers = ledger.writers.items() if old.cutoff_us < new.cutoff_us else ()
         loaded = {day for day, own in writers if own.last_us > old.cutoff_us}
+        if old.cutoff_us < new.cutoff_us and not (loaded or ledger.dataset.window_days):
+            receipts = reversed(ledger.receipts.values())  # an empty correction is no writer
+            later = takewhile(lambda each: each.time_us > old.cutoff_us, receipts)
+            loaded = {0 for each in later if each.op != "erase"}
         return cls(old, new, bool(ledger.dataset.window_days), set(held.days.tolist()), loaded)
 
     def came(self, state: State, *slots: int) -> dict[str, Segment]:
