@@ -38,6 +38,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [The lossy codec](lossy-codec.md)
 - [A critical path that is carried along, not reconstructed](critical-path.md)
 - [A cheap private night](private-speed.md)
+- [Fewer passes and bits in a large private job](large-private-jobs.md)
 - [Bounded sums at the speed of open ones](bounded-sums-in-bytes.md)
 - [Running 40M x 8M x 200](full-shape.md)
 - [The new engine at full width, thin and at a true 1% fill](true-fill.md)

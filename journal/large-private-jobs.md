@@ -1,0 +1,72 @@
+# Fewer passes and bits in a large private job
+
+## Problem
+
+The goals were 30 bits per entry for a first job and 8.5 for a night, and about 25 microseconds of a night's work for each item at each site.
+The quick benchmark showed 95 and 7.6 bits, but its two sites use no masks. With six sites, the passes alone sent 250 and 17.
+
+The trials here ran in one process at six sites, on generated log1p counts, with `Layout.small` turned off. They have few columns, but about as many rows for each item as the night benchmark.
+Bits are those of the passes alone. The machine was busy, so CPU times are high.
+
+| name | rows | k | its passes |
+| --- | --- | --- | --- |
+| noisy | Zipf, 100,000 x 8,192, 500 entries a row, bounded at 30 | 200 | masked |
+| clear | Zipf, 500,000 x 8,192, 160 a row | 200 | masked only in nights |
+| flat | equal, 200,000 x 4,096, 200 a row | 64 | masked |
+
+## Bits
+
+The floor for a masked value is the logarithm of its total's range over the step. The total's noise alone takes 4 bits at six sites, and k = 200 has 1.24 values an entry. The answer takes about 1.7 more. So a masked pass needs 7 bits an entry.
+
+| change | what it gained |
+| --- | --- |
+| A line's range comes from the evidence. It was that of all its item's rows at the cap. | A first job's pass sent 8 to 9 bits to the owners for 18 to 19, with the rough step. |
+| A step of 1.25 deviations for 0.5, by dropping two masked bits | 1.6 bits by calculation, for 11% more of the noise's variance. It is post-processing of a masked message, so the proof stands. |
+| Two values' low four bits share a byte before zstd | An answer took 3.0 bits for 3.5. With the rough step it takes 2.1 in a night. |
+| A line's largest loadings cross again, with room for four times their size | The other 96% of a night's values need only 4 or 5 bits, and a component can still come or go. |
+
+A night's pass now sends 7.8 bits for 16.7 on the noisy rows, 8.3 on the clear ones and 9.0 on the flat ones. About 3 totals in 100,000 wrap around.
+A whole night on real nodes (`night.py --quick --sites 3 --rows 4e4 --columns 43000 --row-length 600`) sent 9.1, so 8.5 is narrowly missed.
+
+The first version never settled. The total of six rounded parts lies on a grid, and rounding that again to 1.5 deviations gave it up to 8% more variance than stated. In a line of 248 values, that passes for a move.
+An odd multiple of the sites' step has an exact variance. Small jobs keep their half deviation, which at four sites is 2.02 steps and so rounds every odd total towards zero.
+With the odd rule, one such job left 4% of its items unresolved for 10%. It was not adopted there, since it changes every small job's ratings, and those were not checked again.
+
+## Passes
+
+On the noisy rows, with two or three secrets each:
+
+| course | passes | bits | CPU s | missed |
+| --- | --- | --- | --- | --- |
+| Before, with the earlier kernels, and one secret | 12 | 248 | 106 | 0.70% |
+| Ranges from the evidence | 11 or 12 | 158 to 170 | 59 to 75 | 0.69 to 0.72% |
+| Also rough steps, and two leaps that spend what is left | 6 | 89 | 38 to 42 | 0.79 to 0.80% |
+| **Also no masks in the first pass** | 6 | 77 | 38 to 39 | 0.81% |
+| Nor in the second | 6 | 66 | 39 to 40 | 0.87 to 0.88% |
+
+Those rows' last component is within 5% of the last spare, so every pass helps. On the clear rows, six passes captured 0.02% *more* than ten, in 58 bits for 75.
+Their second pass alone was masked, as its cap is high. So it now goes without masks where noise costs under `loss`, which leaves 45 bits. The goal of 30 is missed.
+
+What failed, or was not built:
+
+- Three passes without masks, and then one leap. On the flat rows the noise hid all movement, so the job spent its exposure early, and missed 2.4% for 0.36%.
+  Leaps now need the weakest component to be twice what chance gives a direction. The flat rows take 16 passes and 180 bits for 14 and 298, and miss 0.38%.
+- Early passes on a sample of the rows were not built. A quarter of the rows has 16 times the relative variance of noise, and the 5 times of an unmasked second pass already cost 0.06%.
+  It may pay where noise is nearly free.
+
+## Work for each item
+
+The filter and the shrinking now run in compiled loops, the guides' two products in int16, and small matrices are multiplied before they meet a strip.
+By profile, a night on the noisy rows takes about 65 microseconds for each item and site, where it took 105. Both include work on k x k matrices that more columns would thin out.
+By count, about 18 products with such matrices, four float64 Gram matrices and the guides take 23 microseconds on an idle core. So 25 needs fewer products, such as a version that keeps its shrunk spares.
+
+## Round trips
+
+A look's three matrices cross together, and so do the check's two sums, and the two before an unmasked pass. That spares a quiet night two or three of about 20 waits.
+Most of the others are a histogram and then the sum whose cap it picks. Taking caps from the parent would spare five more, but needs a new field in versions.
+
+## The check of a night
+
+Nights with news overstated their costs, as the second release went by the linear doubt. On a flat spectrum, the model turns that into three times as much cost.
+It now goes by the cost's own range, and may take half of the spare exposure for a fifth. On chain 10134, three draws of a night that missed 0.66% reported 1.3 to 1.5%, for 1.6 to 3.3%.
+The larger share alone changed nothing.
