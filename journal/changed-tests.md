@@ -171,6 +171,7 @@ Tiles by column no longer last, and rows have no identities. These tests changed
 | `algorithm/test_lasting.py` | The same nights, storms and twins. Its nodes patch by the difference of two matrices, and guess a wrong number of shards. Its removal of rows between jobs moved to `engine/test_tile_cache.py`. |
 | `engine/test_lasting.py` | The counts of reused rows are as exact. Rows that gain entries are now reused, rows are scaled down, and all nodes restart. **A full load must now lay out every row,** where it reused the equal ones. |
 | `engine/test_tile_cache.py` | It keeps its three subjects. It adds random histories, restarts, old disks and lost loads. A day is shed before it expires, and tiles that miss that time must go. |
+| `campaign/repeats.py` | It asked each node's tiles to have fewer rows after an erasure. But a node that missed a job keeps its older copy, which also gains rows by that patch. It now looks for every erased key in the files, at once and when they list all kept rows. |
 | `algorithm/test_grid.py` | The test that nodes keep their strips from night to night went with that feature. |
 
 ## Tests that changed with the digest of tiles

@@ -26,6 +26,8 @@ Shedding at midnight would have added a patch to every night. The first rule als
 An erasure is patched out once it bars earlier cuts, before compaction folds the history that the patch may need.
 A node that misses those times tries anyway, and deletes what it cannot patch. It does so before it confirms an erasure, and at its start before it is ready.
 
+A change must follow the receipts, and not only the loads that had rows. An empty correction once left the load that it withdrew in the copy, if a compaction came first.
+
 ## The patch
 
 The floor is one decoding and one encoding of the places. Through CSR those take 0.65 and 1.6 ns an entry. Memory traffic is 3 bytes an entry, or about 0.3 ns.

@@ -30,6 +30,7 @@ Thin rows and real values keep the ordered sums, since no one unit suits them.
 | in turns with that: on the tiles' places, and only counting the entries that are 1 | 1.0 to 2.9 |
 
 These are for shards of 1,300 x 200,000 and 1,600 x 2M at 1% fill, on one thread of a busy Zen 5. The last form is one call for a shard's band, so it does not hold the interpreter.
+It was timed before the total got its second word.
 
 ### Items that almost every row has
 

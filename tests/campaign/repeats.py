@@ -20,6 +20,7 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 from scipy import sparse
@@ -31,6 +32,9 @@ from farspan.errors import Refused
 from farspan.jobs.api import DAY_S, JobRequest
 from farspan.node.status_api import SiteStatus
 from farspan.rows.batch import Batch
+from farspan.rows.segments.segment import hash_keys
+from farspan.rows.texts import Texts
+from farspan.runtime.lasting import _unlabelled
 from farspan.sim.federation import Federation
 from farspan.specs import ModelSpec, SolverSettings
 from tests.algorithm.long_rows import long_rows
@@ -93,6 +97,9 @@ class Rows:
         self._batches.append((day, op, keys, new))
         return Batch.from_matrix(_names(keys), new, op)
 
+    def erased_hashes(self) -> set[int]:
+        return set(hash_keys(Texts.of(_names(np.flatnonzero(self._erased)))).tolist())
+
     def on(self, today: date) -> tuple[list[str], sparse.csr_array]:
         """With a window, a row is the sum of its days, and `replace` sets only one day's part."""
         size, window_days = len(self._erased), self._case.window_days
@@ -135,6 +142,18 @@ class Storm:
     def set_clocks(self, ahead_s: float) -> None:
         for site in SITES:
             self._federation.skew_clock(site, None, ahead_s)
+
+    def rows_in_tiles(self, site: str) -> dict[str, list[int]]:
+        """By dataset, the key hashes that the footers of all its nodes' files list."""
+        found = defaultdict(list)
+        for node in self._federation.nodes(site):
+            for path in self._federation.data_dir(site, node).glob("tiles/*"):
+                with suppress(FileNotFoundError):
+                    data = path.read_bytes()
+                    footer = data[-16 - int.from_bytes(data[-16:-8], "little") : -16]
+                    slot, content = _unlabelled(msgspec.msgpack.decode(footer)[0])
+                    found[slot.dataset] += content.held.key_hashes.tolist()
+        return found
 
     @contextmanager
     def raging(self, most: int):
@@ -253,7 +272,7 @@ class Nights:
         return findings
 
     def _erase_from_tiles(self, site: str, share: float) -> Iterator[str]:
-        """Once an erasure is done, each node's tiles have shrunk, to at most the rows left."""
+        """Once an erasure is done, no node's tiles have an erased row, on disk or in memory."""
         client, names = self._clients[site], ("long", "window")
         before = metric(client, "tile_rows_kept")
         for name in names:
@@ -261,11 +280,23 @@ class Nights:
             self._send(name, site, "erase", count, self._today, erase_within_s=4)
         for name in names:
             insist("the erasure's end", partial(_has_erased, client, name))
-        left = sum(len(self._rows[name, site].on(self._today)[0]) for name in names)
         self.tally["caches that met an erasure"] += len(+before)
+        at_once = self._storm.rows_in_tiles(site)
+        left = sum(len(self._rows[name, site].on(self._today)[0]) for name in names)
         for cache, kept in (+metric(client, "tile_rows_kept")).items():
-            if kept > min(left, before[cache] - 1):
+            if kept > left:
                 yield f"the tiles {cache} of site {site} have {kept} rows, and {left} are left"
+
+        def all_saved() -> list[dict[str, list[int]]]:
+            saved = self._storm.rows_in_tiles(site)
+            return [saved] * (
+                sum(map(len, saved.values())) == metric(client, "tile_rows_kept").total()
+            )
+
+        for saved in at_once, *insist("the saving of all tiles", all_saved):
+            for name in names:
+                if found := self._rows[name, site].erased_hashes().intersection(saved[name]):
+                    yield f"the tiles of {name} at site {site} have {len(found)} erased rows"
 
     def _send(self, name: str, site: str, op: str, count: int, day: date, **options) -> None:
         batch, batch_id = self._rows[name, site].change(op, count, day), random_id(op)
