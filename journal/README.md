@@ -34,6 +34,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A grid for one product only](grid.md)
 - [Weighting without rewriting the entries](weights-as-factors.md)
 - [Tiles that stay from night to night](lasting-tiles.md)
+- [A check of kept tiles, factors and sampled starts](check-of-kept-tiles.md)
 - [The products on a GPU](gpu.md)
 - [The lossy codec](lossy-codec.md)
 - [A critical path that is carried along, not reconstructed](critical-path.md)

@@ -192,3 +192,17 @@ Those assertions are now strict expected failures in `known/test_overstated_cost
 | The first job of chain 7009 | 0.07%, 0.54% | not counted | not counted |
 
 `privacy/test_release.py` also counts calls of `Outlet.several` as places that release, and `leak/observe.py` watches `Probes.grams`, through which `gram` now goes.
+
+## Verdicts on the changes for one lasting copy
+
+This is an independent, model-run review of the lists from "One copy of crowded shards" on. It rests on reading the changes.
+
+| test | verdict | what now escapes |
+| --- | --- | --- |
+| `algorithm/test_grid.py`, `jobs/test_footprint.py`, `kernels/test_products.py`, `kernels/test_gpu.py` | As strict, for one copy. | |
+| `rows/test_stubs.py`, now `test_changes.py` | **Stricter,** as it compares entries. | Its random histories have no corrections, and one [bug](check-of-kept-tiles.md#what-was-wrong) lay there. |
+| `rows/test_counts.py` | **Slightly weaker,** as its author says. It tried one shard and four, and now tries one. | A short answer for a part of a file. |
+| `rows/test_compaction_races.py`, `rows/test_faults.py`, `algorithm/test_lasting.py`, `privacy/test_noise.py` | As strict, or the mechanism is gone. | |
+| `engine/test_lasting.py` | **Stricter,** with restarts and scaled rows. A full load's reuse went with the feature. | |
+| `engine/test_tile_cache.py` | **Stricter on the whole.** | Its test of damage now has one shard, so it no longer shows that the others stay. |
+| `campaign/repeats.py` | **Stricter.** The old test was wrong for a copy that gains rows, and any shrinking passed it. The new one looks for each erased key. | Entries that stay behind without their key. `campaign/tiles.py` compares those. |
