@@ -117,3 +117,15 @@ There the finest column also put the last products in int16, and their forecasts
 | Variances from a bound, corrected on a sample, in place of the steps' scores | Not built. It saves one read, but the published variances would no longer be measured on all rows. |
 | Two rounds for a cold job | On "real" the miss is under 0.1% after two. But the estimate is 0.2%, the rare items are not settled, and the scouts' evidence is 1. |
 | A faster coordinator | Its seven decisions on "filled" took 2.2 s: 0.8 s in `eigh`, and no other line over 0.17. With three rounds they take 1.3 s. |
+
+## Checks against exact PCA
+
+These inputs are small. Few of them are large enough to be sampled, so samples rest on the planted trends above.
+
+| command | result |
+| --- | --- |
+| `tests.algorithm.sweep open 1000 75` | All 168 jobs were right. |
+| `tests.algorithm.trials 6000000 300`, with both real sets | Three were refused, all with `textbook`. One stopped falsely, which [changed the stop rule](stop-rule.md#a-night-with-much-room). Only that one was run again. |
+| `nights.py --rows 4e4 --columns 8e3 -k 32 --large --nights 40` | All 41 versions kept the contract, and the worst missed 0.033%. |
+| `nights.py --rows 4e4 --columns 4e3 -k 200 --large --nights 14` | All 15 did, and the worst missed 0.025%. |
+| `night.py --quick --fortnight --rows 4e4 --columns 4000 -k 16 --policy open --seed 11`, by its own check | All 15 did. The night with a killed node had its twin's bits. |
