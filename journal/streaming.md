@@ -48,6 +48,28 @@ The first turn of X S from memory was far slower at both widths, at 9.3 and 4.0 
 The narrow products read at 0.6 to 1.2 GB/s, where that busy disk gave 1.6 to 2. With one thread and a budget of 2 GiB, the wide products took 11% and 12% longer from disk,
 in one turn, and the process peaked at 0.86 GB.
 
+## Whole jobs
+
+[Performance](../docs/performance.md#from-disk) has the runs, of commit b313216b. The goal was 1e10 entries, which need 71 GB, and we could use 40. So the largest had 4.4e9.
+
+Its night kept within a fifth of the rows' bytes, and took 4.3 times as long as one of a quarter the size. But it took 2.3 times its computing time, for a goal of 1.25.
+The products were not the cause:
+
+| phase | seconds | computing, for each thread |
+| --- | --- | --- |
+| patching the tiles | 21 | not counted, as it runs outside the job's clock |
+| moments | 33 | 12.5 |
+| the pass | 21 | 16.3 |
+| the price | 10 | 9.2 |
+
+- The rows' sizes and the items' sums claim the memory of a shard's CSR arrays, 24 bytes an entry, though they work on pieces. With 0.9 GiB that allows about one task at a time.
+  They are the first thing to mend, and we have not tried it.
+- The night read the tiles eight times.
+- The cold job's snapshot took 123 s. Each node read 14 to 17 GB that were not scratch, for about 3.6 GB of rows. We suspect the disk's read-ahead of 8 MiB, whose pages were dropped before their use.
+- One node held 2.9 GB during the cold job. We suspect what the load had left in its heap, but did not check.
+- `job plan` had each node's scratch within 5% at the larger size, and up to half too low at the smaller. Its times were far too short: its weights were fitted to earlier code,
+  in memory and on an idle machine. None of these jobs had an earlier one of its kind, from which a plan would take its pace.
+
 ## Not built: both products on one read
 
 Fusing would halve a pass's reads. But X S would have to wait for all of S, and no strip of X'Z could leave before the last shard was done.
