@@ -22,6 +22,7 @@ from farspan.dataflow.blocks import Block, mapped
 
 _UNCAPPED = 0.25  # of the exposure, for the first try
 _RAISED = 0.5  # the same, for each try with raised caps
+_MANY = 48  # components. A short budget then serves them before the few that have a crowd.
 _CAPS = 0.15  # of a try's exposure, for the histograms
 _MOST_MU_SQUARED = 20  # of a try
 _MOST_FOR_TRACE = 2  # the same, of the part that shows a row's length
@@ -131,7 +132,8 @@ class _Tries:
     async def run(self) -> _Try:
         """All that are needed and affordable. The first has cut no row."""
         has_crowd, scales, own = self._budget.has_crowd, self._frame.values, self._components
-        share = 1 - _UNCAPPED - _RAISED * has_crowd
+        is_short = len(own) >= _MANY and self._budget.most < 2 * self._budget.usual
+        share = 1 - _UNCAPPED - _RAISED * (has_crowd and not is_short)
         caps = np.full(len(scales) + 1, self._farthest)
         uncapped = await self._try(caps, scales, *self._exposures(_UNCAPPED))
         self._made[0] = uncapped._replace(is_cut=np.zeros_like(uncapped.is_cut))
