@@ -9,8 +9,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [One loop over lazy parts](one-loop.md)
 - [Knowing when to stop](stop-rule.md)
 - [Warm starts](warm-starts.md)
-- [Spending fewer rounds and bits](rounds-and-bits.md)
 - [Fewer products in an open job](few-products.md)
+- [Spending fewer rounds and bits](rounds-and-bits.md)
 - [Flat spectra](flat-spectra.md)
 - [Dominant directions](dominant-directions.md)
 - [The moments in bands](moments-in-bands.md)
@@ -24,23 +24,27 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 
 ## Speed and size
 
-- [Speed on one machine](speed.md)
+- [Checking the answers of real nights](checking-real-nights.md)
+- [Both crowded products from one copy](one-copy.md)
+- [Weighting without rewriting the entries](weights-as-factors.md)
+- [Folding a row's days](folding-days.md)
+- [Bounded sums at the speed of open ones](bounded-sums-in-bytes.md)
+- [Fewer passes and bits in a large private job](large-private-jobs.md)
 - [What is left beside the entries: event loops, dense algebra and thin rows](event-loop.md)
+- [Products with rows that lie on disk](streaming.md)
+- [Whether a job fits](job-footprint.md)
+- [Speed on one machine](speed.md)
 - [The sparse kernel](sparse-kernel.md)
 - [Products with a narrow dense side](integer-products.md)
 - [Making a pass cheaper on the new engine](narrow-passes.md)
-- [Both crowded products from one copy](one-copy.md)
 - [Products on short shards](short-shards.md)
 - [A grid for one product only](grid.md)
-- [Weighting without rewriting the entries](weights-as-factors.md)
 - [Tiles that stay from night to night](lasting-tiles.md)
 - [A check of kept tiles, factors and sampled starts](check-of-kept-tiles.md)
 - [The products on a GPU](gpu.md)
 - [The lossy codec](lossy-codec.md)
 - [A critical path that is carried along, not reconstructed](critical-path.md)
 - [A cheap private night](private-speed.md)
-- [Fewer passes and bits in a large private job](large-private-jobs.md)
-- [Bounded sums at the speed of open ones](bounded-sums-in-bytes.md)
 - [Running 40M x 8M x 200](full-shape.md)
 - [The new engine at full width, thin and at a true 1% fill](true-fill.md)
 - [Planning a job without delaying it](job-planning.md)
@@ -93,10 +97,10 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 
 - [What a private job costs](private-cost.md)
 - [How a private night finds what has changed](private-nights.md)
-- [What a few long rows can hide from a private job](hidden-crowds.md)
 - [A private job's variances](private-variances.md)
 - [Accuracy and ratings of small private jobs](small-private-jobs.md)
 - [Items that no row has](items-that-leave.md)
+- [What a few long rows can hide from a private job](hidden-crowds.md)
 
 <details><summary>Bugs</summary>
 
@@ -114,10 +118,10 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Overrated items under `private`](bug-overrated-items.md)
 - [A night on a wide catalogue overstated its cost](bug-price-of-wide-nights.md)
 - [High ratings for lines of wrong components](bug-ratings-of-wrong-components.md)
-- [Errors that were rated as signal](bug-errors-rated-as-signal.md)
 - [A private night neither priced nor found a trend whose signs cancel](bug-trend-whose-signs-cancel.md)
 - [A night's `total_variance` was a thousand times off](bug-uncentred-nights.md)
 - [Privacy's cost was understated](bug-understated-cost.md)
+- [Errors that were rated as signal](bug-errors-rated-as-signal.md)
 
 </details>
 
@@ -196,7 +200,6 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 
 - [How rows are stored](row-storage.md)
 - [Packing rows](row-packing.md)
-- [Folding a row's days](folding-days.md)
 - [Zones and a third copy](zones.md)
 - [Deleting a dataset needs every site](deleting-a-dataset.md)
 

@@ -26,6 +26,8 @@ Clients add, replace, correct, erase, readmit, quarantine, add awaited items and
 | private, 1 | before the fixes | 12 | 1 | 36 | 126 | 11,654 | **One version had other bits.** |
 | open, 2, with 2 MB a node | before the fixes | 23 | 2 | 186 | 385 | 28,758 | All were right. It ended with an error, since the checkout was updated under it. |
 | private, 1 | after the fixes | 16 | 2 | 72 | 239 | 21,891 | All were right. |
+| private, 3 | after the fixes | 13 | 1 | 63 | 205 | 17,534 | All were right. |
+| open, 4 | after the fixes | 15 | 1 | 112 | 392 | 33,113 | All were right. |
 | open, 0 | a build that never sheds rows | 3 | 0 | 12 | 46 | 3,739 | It was caught at its first erasure, as it should be. |
 
 - `python -m tests.algorithm.awkward 0 60` ran 180 jobs, of which 157 took a sample. All met the contract. It lowers the sizes from which jobs sample, so that 70,000 rows will do.

@@ -28,3 +28,9 @@ def resolves(page, link):
 def test_links_resolve(page):
     links = re.findall(r"\]\(([^):]+)\)", re.sub(r"`[^`]*`", "", prose(page)))
     assert not [link for link in links if not resolves(page, link)]
+
+
+def test_the_journal_s_index_lists_every_entry():
+    index = ROOT / "journal" / "README.md"
+    listed = {index.name, *re.findall(r"\]\(([^)/]+)\)", index.read_text())}
+    assert listed == {page.name for page in index.parent.glob("*.md")}

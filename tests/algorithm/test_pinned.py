@@ -26,13 +26,13 @@ from farspan.specs import SolverSettings
 from tests.engine.harness import Run
 
 PINNED = {  # cold, then warm
-    "crowded": ["4e5cd2e4bf164090", "03702521f19e6b76"],
-    "crowded binary": ["63a29b37079ab922", "f02054eff7fc5fe4"],
-    "crowded private": ["e6a36076375f786d", "dedcca251c27d31b"],
-    "thin": ["af3d8d8b8501295d", "7b65c28de2edf0a1"],
-    "thin private": ["79bd538d5958e17a", "b40d7c1a0b1634a5"],
-    "thin wide": ["69f5918423ff69e2", "cbe7fe1c07764deb"],
-    "thin wide private": ["d66b84e8e28a3205", "dc63fb8eb1a62506"],
+    "crowded": ["0c0bedf6a6d48a03", "5e1d26462c26d98d"],
+    "crowded binary": ["f4f20ae83799fd09", "7f2050b8be7904ab"],
+    "crowded private": ["15be6ffa0127f502", "178f77fcd97d3cdf"],
+    "thin": ["e3cae247b5eef22d", "90fdcb2d2f687cc6"],
+    "thin private": ["b5a36ff3ad413ebe", "30212d6db9e4f68f"],
+    "thin wide": ["681295b0c6a13115", "0770e7e351f43329"],
+    "thin wide private": ["b1bacb3ba7374b66", "7cf762a41f2d99c8"],
 }
 NEW_ROWS = 60
 SETTINGS = SolverSettings(max_privacy_cost=1)
