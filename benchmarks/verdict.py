@@ -130,7 +130,7 @@ def _check(verdict, sites, result, raw):
     }
     if privacy:
         lengths = np.sqrt(sp.vstack(sites, "csr").astype(float).power(2).sum(axis=1))
-        share = (lengths > privacy.row_bound).mean()
+        share = (lengths > privacy.row_bound * (1 + 1e-12)).mean()  # unit rows may be at it
         verdict.words += (
             f", epsilon {privacy.epsilon:.4g}, bound {privacy.row_bound:.3g} on {share:.2%}"
         )

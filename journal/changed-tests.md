@@ -206,3 +206,8 @@ This is an independent, model-run review of the lists from "One copy of crowded 
 | `engine/test_lasting.py` | **Stricter,** with restarts and scaled rows. A full load's reuse went with the feature. | |
 | `engine/test_tile_cache.py` | **Stricter on the whole.** | Its test of damage now has one shard, so it no longer shows that the others stay. |
 | `campaign/repeats.py` | **Stricter.** The old test was wrong for a copy that gains rows, and any shrinking passed it. The new one looks for each erased key. | Entries that stay behind without their key. `campaign/tiles.py` compares those. |
+
+## Rows at the bound
+
+Rows of unit length now get a bound of exactly 1. `benchmarks/verdict.py` counted those that its own rounding put over it, and so faulted `bounded_share` in 21 of 240 jobs.
+It now allows 1e-12. Three of those jobs were run again, and had no fault. This change has had no independent check.
