@@ -211,3 +211,8 @@ This is an independent, model-run review of the lists from "One copy of crowded 
 
 Rows of unit length now get a bound of exactly 1. `benchmarks/verdict.py` counted those that its own rounding put over it, and so faulted `bounded_share` in 21 of 240 jobs.
 It now allows 1e-12. Three of those jobs were run again, and had no fault. This change has had no independent check.
+
+## A race in the test of reruns
+
+`inputs/test_reruns.py` removed a site's files, waited until any one was known to be lost, and then expected the load's. Under load, that failed within 12 runs in each of four tries.
+It now waits until some load is named, and asserts the same. It then passed 72 of 72 runs. This change has had no independent check.

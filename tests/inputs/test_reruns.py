@@ -142,6 +142,8 @@ def test_a_rerun_under_its_id_repairs_lost_files_and_undoes_no_later_load(site, 
         path.unlink()
     for service in site.nodes.services.values():
         site.until(lambda service=service: service.holdings("d").unreadable)
+        # That may be only the catalogue's file so far.
+        site.until(lambda service=service: service.holdings("d").loads_to_send)
     assert site.client.holdings("d").loads_to_send == [load_id]
     for found in 0, 1:
         assert site.load(first, load_id=load_id).batches_found == found
