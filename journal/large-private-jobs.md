@@ -70,3 +70,14 @@ Most of the others are a histogram and then the sum whose cap it picks. Taking c
 Nights with news overstated their costs, as the second release went by the linear doubt. On a flat spectrum, the model turns that into three times as much cost.
 It now goes by the cost's own range, and may take half of the spare exposure for a fifth. On chain 10134, three draws of a night that missed 0.66% reported 1.3 to 1.5%, for 1.6 to 3.3%.
 The larger share alone changed nothing.
+
+## At the benchmark's default size
+
+The small stand-ins did not predict the first idle run, whose [figures](../docs/performance.md#nights) are far from the goals. These are a night's seconds by phase, in the second run of each:
+
+| code | snapshot | moments | local SVD and passes | price | publish |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 11.0 | 11.3 | 17.2 | 6.4 | 1.9 |
+| b313216 | 1.6 | 5.5 | 16.3 | 3.7 | 2.1 |
+
+The lasting copy did what it should. But one masked pass with its scores takes about 15 s of 32 cores, several times what the kernels' own timings explain. That is where to look next.
