@@ -80,4 +80,6 @@ The small stand-ins did not predict the first idle run, whose [figures](../docs/
 | 0.4.0 | 11.0 | 11.3 | 17.2 | 6.4 | 1.9 |
 | b313216 | 1.6 | 5.5 | 16.3 | 3.7 | 2.1 |
 
-The lasting copy did what it should. But one masked pass with its scores takes about 15 s of 32 cores, several times what the kernels' own timings explain. That is where to look next.
+The lasting copy did what it should. But one masked pass with its scores takes about 15 s of 32 cores, several times what the kernels' own timings explain.
+A profile at the same width, with 80,000 rows at three sites, points to the work for each item. Its night took 97 CPU s, or 160 microseconds for each item and site.
+Dense products were 21% of that, the event loop 15%, and the sparse products 7%. Its cold job also spilled dense blocks, with 5 GiB a node.
