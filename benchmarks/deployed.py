@@ -3,18 +3,19 @@
     python benchmarks/deployed.py declare PROFILE SHAPE            # at one site
     python benchmarks/deployed.py load PROFILE SHAPE --site I [--part P --parts N]
     python benchmarks/deployed.py run PROFILE SHAPE                # at the declaring site
-    python benchmarks/deployed.py pick PROFILE SHAPE               # writes components.npy
+    python benchmarks/deployed.py pick PROFILE SHAPE [--part P --parts N]
     python benchmarks/deployed.py multiply PROFILE SHAPE --site I [--part P --parts N]
-    python benchmarks/deployed.py check PROFILE SHAPE              # where `pick` ran
+    python benchmarks/deployed.py check PROFILE SHAPE
 
 SHAPE is --rows, --columns, --row-length, --popularity, --values, --planted, --sites and -k, the
 same in every command. With `--night N`, `load` replaces the Nth 2% of a site's rows, `run` starts
-from the latest version, and `multiply` knows of the replaced rows. `load` and `multiply` can be
-split among a site's machines.
+from the latest version, and `multiply` knows of the replaced rows. `load`, `pick` and `multiply`
+can be split among a site's machines.
 
-The check shares no arithmetic with the product. `multiply` needs a copy of components.npy. It
-generates its rows again, multiplies in float64, and writes a small sums-I-P.npy. `check` needs
-all of those, and gives the picked components' exact variances and the lengths of their residuals.
+The check shares no arithmetic with the product. `pick` writes components-P.npy and claimed-P.npz.
+`multiply` needs all of the first kind. It generates its rows again, multiplies in float64, and
+writes a small sums-I-P.npy. `check` needs all of those and all of the second kind, and gives the
+picked components' exact variances and the lengths of their residuals.
 """
 
 import argparse
@@ -24,7 +25,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from dataclasses import replace
-from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -42,6 +42,8 @@ from farspan.specs import ModelSpec, SolverSettings
 BATCH_ENTRIES = {"counts": 4_000_000, "real": 4_000_000, "binary": 12_000_000}
 MOST_BATCH_ENTRIES = 16_000_000
 NIGHTLY_SHARE = 0.02
+OFFLINE = "multiply", "check"  # commands that need no site
+LINGER_S = 600  # for the last site to have a version
 BUCKETS = 2048  # of a count sketch, which keeps a vector's length to about 2%
 
 
@@ -90,23 +92,27 @@ def run(client, recipe, options):
     parent = (options.parent or "latest") if options.night else "none"
     request = JobRequest(model=options.name, settings=settings, parent=parent)
     plan = client.jobs.plan(request)
-    job = client.jobs.submit(request).job
-    status = client.jobs.wait(job)
-    manifest = client.versions.open(options.name, status.version).manifest
+    return report(client, client.jobs.submit(request).job) | {"planned_seconds": plan.seconds}
+
+
+def report(client, job):
+    """Waits for a job, prints its timelines, and returns its figures."""
+    status = client.jobs.wait(job, linger_s=LINGER_S)
+    manifest = client.versions.open(status.request.model, status.version).manifest
     for site, timeline in manifest.timeline.items():
         show(site, msgspec.to_builtins(timeline), status.seconds, status.seconds / 200)
-    quality = manifest.solution.quality
+    solution, quality = manifest.solution, manifest.solution.quality
+    loadings = (len(manifest.cuts) - 1) * solution.columns * solution.k
     return {
         "job_seconds": status.seconds,
-        "planned_seconds": plan.seconds,
         "version": status.version,
-        "entries": manifest.solution.entries,
-        "rounds": manifest.solution.rounds,
-        "bits_per_entry": 8 * status.wan_bytes / ((recipe.sites - 1) * recipe.columns * options.k),
+        "entries": solution.entries,
+        "rounds": solution.rounds,
+        "bits_per_entry": 8 * status.wan_bytes / loadings,
         "missed_estimate": quality.missed_estimate,
         "privacy_cost": quality.privacy_cost,
         "resolved_items": quality.resolved_items,
-        "variance": sum(manifest.solution.explained_variance),
+        "variance": sum(solution.explained_variance),
         "first_block": manifest.digests[0][:16],
         "coordinator": manifest.coordinator,
     }
@@ -118,25 +124,37 @@ def buckets_of(recipe):
 
 
 def pick(client, recipe, options):
-    model = client.model(options.name, cache_bytes=0)
+    model = client.model(options.name, options.version, cache_bytes=0)
     picked = np.linspace(0, options.k - 1, min(options.components, options.k)).round().astype(int)
-    w = np.empty((recipe.columns, len(picked)), np.float32)
+    w, width = [np.empty((0, len(picked)), np.float32)], model.manifest.solution.strip_width
     buckets, sketch = buckets_of(recipe), np.zeros((BUCKETS, options.k + 1))
     planted, overlap = planted_directions(recipe).tocsc(), np.zeros((recipe.planted, options.k))
-    for start, block in model.blocks():
-        span = slice(start, start + len(block.mean))
-        w[span], own = block.components[:, picked], buckets[span]
+    for start in np.array_split(range(0, recipe.columns, width), options.parts)[options.part]:
+        span = slice(start, min(start + width, recipe.columns))
+        block, own = model.lookup_columns(np.r_[span]), buckets[span]
+        w.append(block.components[:, picked])
         signs = np.where(own < BUCKETS, np.float32(1), np.float32(-1))
         fold = sp.csc_array((signs, own % BUCKETS, np.arange(len(own) + 1)), (BUCKETS, len(own)))
         sketch[:, :-1] += fold @ block.components
         sketch[:, -1] += fold @ block.mean
         overlap += planted[:, span] @ block.components
-    np.save(options.folder / "components.npy", w)
+    options.folder.mkdir(parents=True, exist_ok=True)
+    np.save(options.folder / f"components-{options.part:04}.npy", np.vstack(w))
+    solution = model.manifest.solution
     claimed = {"picked": picked, "variance": model.explained_variance_[picked]}
-    residuals = model.manifest.solution.quality.residuals or [np.nan] * options.k  # if unmeasured
+    residuals = solution.quality.residuals or [np.nan] * options.k  # if unmeasured
     claimed["residuals"] = np.array(residuals, float)[picked]
-    np.savez(options.folder / "claimed.npz", sketch=sketch, overlap=overlap, **claimed)
+    claimed["row_bound"] = solution.privacy.row_bound if solution.privacy else np.inf
+    path = options.folder / f"claimed-{options.part}.npz"
+    np.savez(path, sketch=sketch, overlap=overlap, **claimed)
     return {"components": len(picked)}
+
+
+def picked_components(recipe, folder):
+    w = np.vstack([np.load(path) for path in sorted(folder.glob("components-*.npy"))])
+    if len(w) != recipe.columns:
+        raise SystemExit(f"{folder} has the loadings of {len(w)} items, not {recipe.columns}")
+    return np.ascontiguousarray(w)
 
 
 @numba.njit(nogil=True, fastmath=True)
@@ -161,15 +179,10 @@ def products(indptr, indices, values, w, buckets):
 
 def multiply(client, recipe, options):
     runs = runs_of_rows(recipe, options.site, options.night)
-    return write_sums(recipe, options, runs, partial(generated, recipe))
-
-
-def write_sums(recipe, options, runs, rows_of):
-    """Those of this machine's part of the site's runs."""
-    w, buckets = np.load(options.folder / "components.npy"), buckets_of(recipe)
+    w, buckets = picked_components(recipe, options.folder), buckets_of(recipe)
 
     def term(run):
-        rows = rows_of(run)
+        rows = generated(recipe, run)
         return products(rows.indptr, rows.indices, rows.data, w, buckets)
 
     mine = runs[options.part :: options.parts]
@@ -185,7 +198,8 @@ def spread(numbers):
 
 
 def check(client, recipe, options):
-    claimed = np.load(options.folder / "claimed.npz")
+    parts = [np.load(path) for path in options.folder.glob("claimed-*.npz")]
+    claimed = {**parts[0]} | {key: sum(own[key] for own in parts) for key in ("sketch", "overlap")}
     total = sum(np.load(path) for path in options.folder.glob("sums-*.npy"))
     (sums, squares), rows = total[BUCKETS:, :-1], total[-1, -1]
     if rows != recipe.rows:
@@ -245,6 +259,7 @@ def add_command_options(parser, commands):
     parser.add_argument("profile")
     add_job_options(parser)
     parser.add_argument("--components", type=int, default=1024, help="to check, first to last")
+    parser.add_argument("--version", type=int, help="to check; default: the latest")
     parser.add_argument("--folder", type=Path, default=Path(), help="for the check's files")
     parser.add_argument("--site", type=int, default=0)
     parser.add_argument("--part", type=int, default=0)
@@ -253,7 +268,7 @@ def add_command_options(parser, commands):
 
 def perform(command, rows, options):
     started_s = time.perf_counter()
-    with nullcontext() if options.command == "check" else Client(options.profile) as client:
+    with nullcontext() if options.command in OFFLINE else Client(options.profile) as client:
         result = command(client, rows, options)
     print(json.dumps(result | {"command_seconds": round(time.perf_counter() - started_s, 1)}))
 

@@ -128,7 +128,7 @@ def declare(home, options):
         home.jobs.wait_declared(values)
 
 
-def run_nights(federation, options, meter=Meter):
+def run_nights(federation, options, meter=Meter, load=load):
     """Yields each job's record."""
     workload, today = make_workload(options), datetime.now(UTC).date()
     clients = [Client(federation.connect(site)) for site in federation.sites]

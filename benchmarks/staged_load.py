@@ -38,7 +38,7 @@ def keys_and_bounds(count: int) -> tuple[list[str], list[int]]:
 
 
 def describe_checkpoint(data_dir: Path) -> str:
-    """Of a node that is down. A node encodes one on its event loop every 4,096 entries."""
+    """Of a node that is down. A node encodes each on its event loop."""
     with closing(sqlite3.connect(log_path(data_dir))) as db:
         row = db.execute("SELECT value FROM facts WHERE name = 'checkpoint'").fetchone()
     if not row:

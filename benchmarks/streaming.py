@@ -82,7 +82,7 @@ async def products_of(site, tiles, width):
 
 
 async def measure(shard, options, width, on_disk):
-    memory = divide(int(options.memory_gib * 2**30), options.threads, *Shape.of(LAYOUT))
+    memory = divide(int(options.memory_gib * 2**30), options.threads, Shape.of(LAYOUT))
     memory = memory._replace(kept_bytes=bytes_of(shard) - 1 if on_disk else 2**60)
     with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(options.threads) as pool:
         site = PlainSite("a", ["a"], pool, options.threads, memory, Path(folder, "scratch"), None)

@@ -33,6 +33,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [What is left beside the entries: event loops, dense algebra and thin rows](event-loop.md)
 - [Products with rows that lie on disk](streaming.md)
 - [Whether a job fits](job-footprint.md)
+- [Memory for work on whole shards](shard-memory.md)
 - [Speed on one machine](speed.md)
 - [The sparse kernel](sparse-kernel.md)
 - [Products with a narrow dense side](integer-products.md)
@@ -47,7 +48,10 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A cheap private night](private-speed.md)
 - [Running 40M x 8M x 200](full-shape.md)
 - [The new engine at full width, thin and at a true 1% fill](true-fill.md)
+- [Figures of releases up to 0.7.0](earlier-figures.md)
+- [One site's real share, on real machines](real-share.md)
 - [Planning a job without delaying it](job-planning.md)
+- [A cost model that counts today's jobs](cost-model.md)
 - [One memory budget for jobs that run together](jobs-at-once.md)
 - [`farspan fit` without nodes](fit-without-nodes.md)
 - [Checksums of scratch files](scratch-checksums.md)
@@ -101,6 +105,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Accuracy and ratings of small private jobs](small-private-jobs.md)
 - [Items that no row has](items-that-leave.md)
 - [What a few long rows can hide from a private job](hidden-crowds.md)
+- [Trends that creep past the spares](creeping-trends.md)
 
 <details><summary>Bugs</summary>
 
@@ -115,6 +120,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [The first private night spoilt a wide model](bug-nights-that-changed-loops.md)
 - [A noisy trace clipped privacy's cost, and the mean was noise](bug-noisy-trace.md)
 - [`variance_error` and `mean_noise` left out what bounding takes](bug-outsized-rows-figures.md)
+- [`mean_noise` left out rows that were too few for a histogram](bug-rows-over-the-cap.md)
+- [Jobs in which noise drowns nearly every item](bug-drowned-items.md)
 - [Overrated items under `private`](bug-overrated-items.md)
 - [A night on a wide catalogue overstated its cost](bug-price-of-wide-nights.md)
 - [High ratings for lines of wrong components](bug-ratings-of-wrong-components.md)
@@ -226,6 +233,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Slow nodes, hung disks and cuts inside a site](stragglers.md)
 - [Moving work and the lead off a slow machine](slow-machines.md)
 - [The check of slow nodes, turns and refunds](check-of-slow-nodes.md)
+- [The check of large shards and zones](check-of-large-shards.md)
 
 <details><summary>Bugs</summary>
 
@@ -339,6 +347,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [What the status page and the report say under faults](status-page.md)
 - [One proxy process for all links, and nodes forked from one parent](simulator.md)
 - [Checking the promises from outside](fault-campaign.md)
+- [Following the manual from install to upgrade](manual-walk.md)
 - [Changed tests](changed-tests.md)
 - [What the code assumes about its libraries](library-assumptions.md)
 - [A review of the documented limits](limits-review.md)

@@ -4,7 +4,7 @@
 Of the 63, 45 had heavy users, and three committed under the defaults. We ran them again with the cost accepted from the start, which changes a job's course.
 Then 40 were over 0.2 too high whatever the floor of 0.3 did, nine only with that floor, and 14 not at all. Beside prices or money, faint items were 0.6 too high.
 
-**Result.** [Three ceilings](../src/farspan/algorithm/privacy/ceilings.py) from the final check now lower the published ratings.
+**Result.** [Ceilings](../src/farspan/algorithm/privacy/ceilings.py) from the final check now lower the published ratings.
 They release nothing, and change no loading. A rating is now a cautious estimate.
 
 ## Causes
@@ -71,6 +71,29 @@ One of those nights published no item.
 
 The price is caution: items rated about 0.4, 0.6 and 0.8 have mean cosines of 0.59, 0.74 and 0.88.
 Of the 63 jobs that were too high, the worst is now 0.19 too high.
+
+## Wrong components and wrong long lines
+
+With other secrets, the rated items of a table of prices were over 0.15 too high in 3 of 36 jobs, and the commonest fifth of a long tail was up to 0.28 too low. Four rules mend that and one more fault.
+
+1. **A component that a spare tops counts as all error.** One such had a true sin² of 0.96 for an estimated 0.44, and its items were rated 0.55 at a cosine of -0.83.
+   The best spare is first raised by the weakest component's gain, as one at 0.98 of it left an item rated 0.82 for -0.97. The table is without that step.
+2. **The probes measure a long line's own step.** Lines of length 0.08 to 0.17 were rated over 0.6 at negative cosines. A step counts from 3 deviations of the probes' blur.
+3. **The cost's worst case adds one wrong component at most.** Read as a turn of all 32, it gave a mean sin² of up to 0.45 for a true 0.18.
+4. **If the cost tops a whole component, every item may lack an even share of one.** Seed 9209 of `benchmarks/fresh_jobs.py`, which has crawlers, was 0.24 too high without this, and 0.22 before rule 3.
+
+We chose by replaying the ceilings on saved jobs: the 36, 8 of the long tail, and 83 on the rows of `benchmarks/fresh_jobs.py`, some with heavy users added.
+
+| | prices, the highest | long tail, the lowest | the 83: too low by, on average |
+| --- | --- | --- | --- |
+| None | 0.39 | -0.28 | 0.077 |
+| Rule 1 alone | 0.33 | -0.29 | |
+| Rules 1 and 2 | 0.04 | -0.29 | 0.081 |
+| Those, with the least cost in place of the reported one | 0.30 | -0.13 | 0.044 |
+| **Rules 1 to 3** | 0.04 | -0.14 | 0.07 |
+
+Rule 4 leaves the first two columns as they are, and adds 0.007 to the last. Spreading all error evenly in every job added 0.06.
+With rules 1 to 3 and secrets that had no part in the choice, 24 jobs on prices were at most 0.06 too high, and 16 on the long tail at most 0.15 too low.
 
 ## Limits
 

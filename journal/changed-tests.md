@@ -210,9 +210,70 @@ This is an independent, model-run review of the lists from "One copy of crowded 
 ## Rows at the bound
 
 Rows of unit length now get a bound of exactly 1. `benchmarks/verdict.py` counted those that its own rounding put over it, and so faulted `bounded_share` in 21 of 240 jobs.
-It now allows 1e-12. Three of those jobs were run again, and had no fault. This change has had no independent check.
+It now allows 1e-12. Three of those jobs were run again, and had no fault.
 
 ## A race in the test of reruns
 
 `inputs/test_reruns.py` removed a site's files, waited until any one was known to be lost, and then expected the load's. Under load, that failed within 12 runs in each of four tries.
-It now waits until some load is named, and asserts the same. It then passed 72 of 72 runs. This change has had no independent check.
+It now waits until some load is named, and asserts the same. It then passed 72 of 72 runs.
+
+## The planner's new model
+
+Four tests in `jobs/` assumed the old model's form.
+
+- The test of slow links now has fast cores, so that its outcome does not depend on the fitted weights.
+- Sites on one machine took six times as long as sites apart, within 10%. They must now take their CPU time over the cores, within 2%, since a site alone also waits for its event loops.
+- Slower links added their whole time to a precedent's. Sending now overlaps with computing, so the time is bounded from both sides, and halving the links again must add their time within 10%.
+- An endlessly fast disk must give the same time as none to six digits, and no longer exactly.
+
+## Variances that lie in ten rows
+
+`privacy/test_variances.py` asked that no such variance be 30% off in eight nights of one secret. Only `variance_error` is promised of a single night, and it was null in those that failed.
+Over 16 secrets, 5 of 128 nights are that far off, so the test failed for 5 secrets. [Three changes to the caps](private-variances.md#caps-for-a-crowd) left that rate as it was.
+
+It now runs 24 nights on the same rows, and each must keep its stated error. Their worst errors must have a median under 10% and a mean under 15%, and at most three may reach 30%.
+That is stricter for usual nights, and less strict for rare ones: if 15% of nights reached 30%, that count would pass half the time, and the old test a quarter.
+It fails if nights raise no caps: four then reach 30%, and the mean is 21%.
+
+## Costs, crowds and trends
+
+- Two tests in `privacy/test_crowd.py` limit `unseen_cost`, which now also covers creeping trends. They keep their limits with that part patched away. A check found that the whole figure then had no ceiling, so a new test holds it under 5%.
+- The expected failures in `known/test_overstated_costs.py` and `known/test_nights.py` accepted any failed assertion. Each now accepts only its own fault.
+- The one for a night that takes noise for a trend passed on 150 secrets, so twelve of those are an ordinary test. A look still has a small chance of a false spike.
+- Chain 10134 of `privacy/test_answers.py` reports 1.67% for a miss of 0.72%, which is over twice that plus 0.1%. It is **weaker** now: it keeps its other promises and a factor of three, and the close cost is an expected failure.
+- The one for a trend that the spares hold in part fails for about one secret in 16, so it now tries several.
+
+## Items that a first job left at zero
+
+`privacy/test_answers.py` checks that nights bring such items back, and first makes sure that over 5% were left out. Once totals were rounded evenly, its first job left out only 4%.
+Its rows now have 14,000 columns for 12,000, which leaves out 11%. Every limit is as it was.
+
+## Verdicts on the changes for 0.8.0
+
+This is an independent, model-run review of the sections from "Rows at the bound" on, and of every other test that changed after f1e2299.
+All were read as differences. The old forms of the doubtful ones were also run on the new code.
+
+| test | verdict | what now escapes |
+| --- | --- | --- |
+| The 1e-12 in `benchmarks/verdict.py` | As strict. It covers only float64's rounding of a length, and the limit on the share is unchanged. | Rows that are over the bound by less than that. |
+| `inputs/test_reruns.py`, in dc1f99e | As strict. The wait has a time limit, and the same list is asserted. | A short delay before a lost load is named, which nothing promises against. |
+| `privacy/test_crowd.py` | **Weaker, partly restored.** Four cases patch the product, and all four fail without that: quiet nights state an `unseen_cost` of 1.2 to 3.2%. The review asked for the ceiling of 5%. | A quiet night no longer shows that its two costs together are under 1%. The manual says so. |
+| `privacy/test_erased_means.py`, `privacy/test_outsized_rows.py` | **Weaker.** They keep their limits only with a part of `mean_noise` patched away, and five of the six old cases fail. The errors themselves are held as tightly as before. | The real `mean_noise` is about 4 times the old ceiling in one, and 18 times the true error in the other. Only the second has a new ceiling. |
+| `privacy/test_variances.py` | **Weaker for rare nights, restored as an expected failure** in `known/test_variances.py`, with the limit of 30%. Stricter for usual nights. | Nothing. Of 384 further nights, 11 were 34 to 98% off. All of those followed 4 of the 24 first jobs. |
+| `jobs/test_planning.py`: slow links | **Slightly weaker,** as the workload changed. With ordinary cores, one of the three old cases fails. | A site whose links are 2.5 times slower keeps an equal share there. No run has measured what that costs. |
+| `jobs/test_planning.py`: one machine | **Weaker.** The ratio had to be 5.4 to 6.6, is now 4.9, and must be over 3. The check to 2% compares the model with its own CPU time. | An error in that CPU time. |
+| `jobs/test_planning.py`: a precedent; `jobs/test_footprint.py` | As strict or stricter. The two times of the endless disk differ in the ninth digit. | |
+| `known/test_nights.py`, `known/test_overstated_costs.py` | **Stricter,** since another fault no longer counts as expected. | |
+| Expected failures that were removed | As strict. The crowd's case now runs 10 secrets at each of two sizes, and its old form passes with all 40. Two cases had at first gone without a successor: the flat spectrum, and job 8232, whose cause job 9020 now tests. | |
+| `privacy/test_answers.py` | As strict. More columns restore the test's precondition, and leave more items to bring back. | |
+| `privacy/test_{bulky,ceilings,fresh_jobs,price,ratings,trends,wire}.py`, `privacy/trials.py` | As strict or stricter: more cases, with the same limits. | |
+| `backup`, `client`, `engine`, `exposure`, `node`, `page`, `scenarios`, `stored`, `campaign/validators.py` | As strict. They match reworded messages or new signatures, or add cases. | |
+| `benchmarks/real_night` | As strict. No check changed. By reading, the generator draws the same rows. | Each job is now planned before its clock starts, so its time may lack a first measurement of links or disks. |
+
+## The cost of a night on a wide catalogue
+
+The test asked that one night's cost rise by under 0.1% of the variance. That fails for 2 of 16 secrets, and for 3 of 16 in 0.7.0, and new noise made its own secret one of them.
+It now holds the mean of six secrets to that limit, and each of them to its bound. That is weaker for a single night, so the old limit stays as an expected failure in `tests/known`.
+
+The test of variances under a limit on epsilon changed in the same way. Its stated errors must now hold for five secrets, but its limit of 10% only for their median. That is weaker too,
+and the old limit stays as an expected failure.

@@ -61,6 +61,29 @@ Nights of 300,000 realistic users spend 0.196, for 0.197 before. Of 60 generated
 - **Trusting the spares' values** to limit a crowd among them. A night measures those under a cap.
 - **Judging a search by its scouts' values** left 5 of 160 nights outside their bound. Judging it only by the gain in variance overpriced 4 of 15 nights that had found their trend, at about 3% for 0.4%.
 
+## Later changes
+
+**Quiet nights measure too.** A night without news used to skip the matrix if it cost much, so a crowd that replaced as many long rows was only in `unseen_cost`.
+It now releases the matrix at half the exposure, and goes on only if a crowd of 0.85 of a harmful one is likely. That share is fitted: at 0.75, a quiet night of the tests went on.
+Going on whenever the upper bound topped the noise's usual one failed, as unlike rows blur the matrix too: five of six quiet nights then spent over 0.05, up from 0.04.
+These are 40 secrets each, with R = 16.
+
+| night | outside the bound, before and after | mean exposure |
+| --- | --- | --- |
+| Six like rows replace six others | 17, then 0 | 0.21, then 0.43 |
+| Nine replace nine | 8, then 0 | 0.37, then 0.44 |
+| Nothing changes | 0 and 0 | 0.15, then 0.17 |
+
+**The look tells how much of a crowd the 16 probes show.** The margin for their distortion is a factor of up to 3.8, so one night reported 10.7% for 1.3%.
+If the crowd also stands out on the look's 60 probes, its share on the first 16 is known. That night now reports 2.3%, and three others fell from 4.4, 18 and 25% to 2.1, 7.1 and 13%.
+They miss 0.3, 0.6 and 2.8%. The rest is because a crowd is taken to add to a usual direction's variance, though its items may have none. That is still open.
+
+A night whose look shows no crowd limits that margin to what the look can miss. Without that limit, a realistic night with five crawlers reported 4.4% for 0.16%.
+
+**A harmful residual is measured again on all rows.** Heavy users have a residual that the other rows cancel: 9.5 R² among the long rows of seed 8050, and 2.6 with its noise among all.
+That job reported 1.8% for 0.18%, and now reports 0.39% for 0.12% on another draw. Cutting the margin to one deviation failed: 2 of 40 nights with 18 partly alike rows were outside their bound, and the job was still refused.
+After a redraw, one such night in 40 was outside even with the full margin, since its residual was under three deviations. A night that suspects a new crowd now counts that residual regardless.
+
 ## Limits
 
 Take two datasets with the same row lengths. In one, m rows at the bound point in independent random directions. In the other, they point along one random direction, with random signs.
@@ -78,6 +101,3 @@ A crowd of m < b rows raises no eigenvalue out of the spread, and ruling one out
 
 So a usual night cannot rule out the crowd under the high bound. Under the default one it would need half of its exposure for that, and more than the other half for the look that covers the shorter rows.
 This is a calculation for Gram matrices on random probes, and no proof about every possible release.
-
-A quiet night that has spare exposure and does not spend it is a choice of budget, and no limit. Its `unseen_cost` says what it leaves open.
-With R = 16, and nine rows that replace nine, 2 of 6 nights missed 3.9%. They reported under 0.9%, with an `unseen_cost` of 16%.

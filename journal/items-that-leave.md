@@ -91,7 +91,7 @@ Dozens of very faint items passed even odds on each night. Now only items whose 
 
 **A fall of a few rows must not show.** An exposure of e gives an item's sum a deviation of at least 1 / sqrt(e) rows. A usual night has 0.015 in all, which is 10 rows at three sites, and its count takes a quarter of that, which is 20 rows.
 To tell c rows from none with an error of 2% either way takes 4 deviations, or (4 x 20 / c)² nights: 1 for 80 rows, 3 for 50, 16 for 20 and 64 for 10. Among thousands of items, false alarms must be far rarer, which about doubles that.
-[The measured times](../docs/privacy.md#items-and-means) are near those. Spending the whole night on the count would make them four times shorter, and leave nothing for the components or their check.
+[The measured times](../docs/private-results.md#items-and-means) are near those. Spending the whole night on the count would make them four times shorter, and leave nothing for the components or their check.
 0.4.0 saw departures at once, by a sum of each site's missing items, which one row could move by its number of entries.
 
 Erased rows' trace in the loadings of items that stay has no short deadline. A first job's passes have the exposure of some 500 nights' passes, so forgetting them within a month would multiply the noise's variance by about eight.

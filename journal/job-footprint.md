@@ -35,7 +35,7 @@ Before one copy of the raw counts served both products, the last matrix took 12 
 
 The rounds decide much of the dense part, and nobody knows them beforehand. One figure would either refuse jobs that fit or mean nothing. So the model has two:
 a usual one, which the plan shows, and a least one, by which a job is refused. The least has 0.8 of the sampled entries, no tallies, no messages,
-and 8 bytes a row and 4 a column for each direction. `tests/jobs/test_footprint.py` checks on twelve other jobs that the least is below the true peak.
+and 8 bytes a row and 4 a column for each direction. [That was later lowered](cost-model.md#the-footprint). `tests/jobs/test_footprint.py` checks on twelve other jobs that the least is below the true peak.
 
 ## Memory
 

@@ -29,8 +29,14 @@ A night's pass now sends 7.8 bits for 16.7 on the noisy rows, 8.3 on the clear o
 A whole night on real nodes (`night.py --quick --sites 3 --rows 4e4 --columns 43000 --row-length 600`) sent 9.1, so 8.5 is narrowly missed.
 
 The first version never settled. The total of six rounded parts lies on a grid, and rounding that again to 1.5 deviations gave it up to 8% more variance than stated. In a line of 248 values, that passes for a move.
-An odd multiple of the sites' step has an exact variance. Small jobs keep their half deviation, which at four sites is 2.02 steps and so rounds every odd total towards zero.
-With the odd rule, one such job left 4% of its items unresolved for 10%. It was not adopted there, since it changes every small job's ratings, and those were not checked again.
+An odd multiple of the sites' step has an exact variance.
+
+Small jobs kept a step of half a deviation until release 0.8.0. At four sites that is 2.02 steps, which rounds every odd total towards zero. We took that for a small matter of ratings, and were wrong.
+By calculation, the noise then has 17% less variance than stated, and 8% less at two sites. Any smaller move of the directions passes for none, so a noisy job never converged.
+On 30,000 x 3,000 equal items at k = 8, jobs at two, three, four and six sites missed 13.0, 6.6, 18.9 and 6.2%. With odd multiples they miss 6.3, 6.6, 6.2 and 5.8%. Three Zipf shapes missed about the same as before.
+Three and six sites gained nothing, so they and five sites keep the old step, whose variance is within 2% there. The odd step had redrawn their noise, and two tests with little margin then failed.
+One job published 5 of 500 items that no row has, and one night reported 0.23% for 0.05%. Neither cause was mended, so other secrets can still show both.
+Privacy was never affected, since a total is rounded only after all noise is in it.
 
 ## Passes
 
@@ -73,7 +79,7 @@ The larger share alone changed nothing.
 
 ## At the benchmark's default size
 
-The small stand-ins did not predict the first idle run, whose [figures](../docs/performance.md#nights) are far from the goals. These are a night's seconds by phase, in the second run of each:
+The small stand-ins did not predict the first idle run, whose [figures](earlier-figures.md#nights) are far from the goals. These are a night's seconds by phase, in the second run of each:
 
 | code | snapshot | moments | local SVD and passes | price | publish |
 | --- | --- | --- | --- | --- | --- |
@@ -83,3 +89,61 @@ The small stand-ins did not predict the first idle run, whose [figures](../docs/
 The lasting copy did what it should. But one masked pass with its scores takes about 15 s of 32 cores, several times what the kernels' own timings explain.
 A profile at the same width, with 80,000 rows at three sites, points to the work for each item. Its night took 97 CPU s, or 160 microseconds for each item and site.
 Dense products were 21% of that, the event loop 15%, and the sparse products 7%. Its cold job also spilled dense blocks, with 5 GiB a node.
+
+## Winning back the accuracy
+
+At the default size, release 0.4.0 missed 0.15 to 0.24% of the variance, and 0.7.0 missed 0.47 to 0.51%. The stand-ins above had not shown it, since their noise was either far dearer or far cheaper.
+
+The cost of noise goes with D m / (n² λ), for D columns, m directions, n rows and a usual eigenvalue λ. In the generator, λ goes with D over the number of tastes.
+So a quarter of the rows, the columns, the tastes and k keeps the cost, with a sixteenth of the entries. That stand-in missed 0.20% on 0.4.0 and 0.43% on 0.7.0, against a converged subspace iteration.
+So the benchmark's estimate from 16 components was not at fault. A night only inherits its parent's miss.
+
+| name | rows | entries a row | tastes | k |
+| --- | --- | --- | --- | --- |
+| quarter | Zipf, 250,000 x 50,000 | 500 | 100 | 50 |
+| steep | Zipf, 240,000 x 48,000, with the tastes' popularity scaled too | 480 | 96 | 48 |
+| equal | equal, 250,000 x 20,000 | 300 | 80 | 40 |
+| cheap | Zipf, 100,000 x 2,000, of ones | 30 | | 16 |
+
+All have six sites and take a large job's paths. Each figure is of one secret. On the quarter, 0.7.0's figures from 0.41 to 0.46% are best read as equal.
+
+| 0.7.0 on the quarter, with one change | missed | bits |
+| --- | --- | --- |
+| None | 0.43% | 49 |
+| Scores of two bytes, without and with cuts of large values | 0.46%, 0.42% | 44, 45 |
+| Directions of two bytes | 0.41% | 49 |
+| No total can wrap around | 0.43% | 54 |
+| No rough steps | 0.45% | 53 |
+| Thirteen passes for six | 0.37% | 79 |
+| **Masks after the opening** | 0.22% | 72 |
+| Masks, and twelve passes | 0.15% | 134 |
+
+There were two causes, and rounding was neither.
+
+1. **A large job went without masks until its noise cost 0.4%.** At six sites that noise has five times the variance. Release 0.4.0 had the same limit, but only from 2²⁶ values on, and the default size has 5e7.
+   A pass whose noise stays in the result now has masks from 0.05% on.
+2. **It could end early, by a cost that it had not earned.** A job ended once noise cost under 0.025%, but that figure was for masked passes that spend the whole exposure.
+   The last pass could have a hundred times that variance. The cheap rows missed 0.40% in this way, and 0.05% once the rule took the pass's own noise. Release 0.4.0 missed 0.09 to 0.10%.
+
+Masks cost bits, so two more changes spare some. The values after the first pass are those of random directions, so the second pass had a cap of 54 where later ones have 23 to 32.
+A released Gram matrix now whitens its scores first. That took the steep rows from 72 bits to 60, at the same miss. And at least four unmasked passes, none of them averaged, now come before the leaps.
+
+| | 0.4.0 | 0.7.0 | now |
+| --- | --- | --- | --- |
+| quarter | 0.20% in 112 bits | 0.43% in 49 | 0.21% in 56 |
+| its night | 0.21% | 0.45% | 0.23% |
+| steep | 0.24% in 97 | 0.40% in 56 | 0.16% in 58 |
+| equal | 0.12% in 135 | 0.18% in 121 | 0.16% in 98 |
+
+Two more secrets gave 0.22% on the quarter, and 0.15 to 0.16% on the steep rows. Rows with dearer noise (80,000 x 16,000, otherwise like the steep ones) missed 0.46%, 0.64% and 0.55%.
+
+With exactly four cheap passes, the equal rows missed 0.24%. Their random start is poorer, so their components are clear two passes later. The leaps now wait until three passes have found them clear.
+Those rows are still behind, and eleven passes would miss 0.11%. Release 0.4.0 gave each pass five times the exposure of a cheap one, so its Gram matrices could speed up the iteration.
+
+What failed:
+
+- **Counting the passes from the released spectrum.** Subspace iteration misses about the sum of (λ - r)(r / λ)^2p after p passes, with r the last spare's value. With exact values, that called for 5, 6 and 8 passes on the steep, quarter and equal rows, which was right.
+  But the values of noisy directions fall too steeply. On the equal rows it predicted 0.026% for 0.22%, and stopped early.
+- **One leap, or five passes.** With one leap, the steep rows missed 0.19% in 47 bits, the quarter 0.27% and the equal rows 0.33%. Four passes missed 0.51% of the steep rows.
+- **A shift of the spectrum** by half of the last spare's value gained under 0.01%. That value is far too low while the directions are noisy.
+- **A higher cap** (`BIAS` of 1.2 for 0.2) gained 0.03% on the quarter and lost 0.01% on the steep rows.

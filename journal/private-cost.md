@@ -5,7 +5,7 @@
 A private job cannot compute exact PCA, so it estimates what it misses. In release 0.5.0, 5 of 239 generated first jobs committed outside their bound; the worst missed 4.0% and reported 0.53%.
 Jobs with little exposure missed 74% and reported 56%. Others reported 5 to 9 times their miss. None of 90 refusals came before the passes.
 
-The figures below are from `benchmarks/fresh_jobs.py` (seeds 200 to 800), the sweep (seeds 0 to 100) and the fault campaign's rows. Only later seeds test the result; [the privacy page](../docs/privacy.md#the-cost) has that run.
+The figures below are from `benchmarks/fresh_jobs.py` (seeds 200 to 800), the sweep (seeds 0 to 100) and the fault campaign's rows. Only later seeds test the result; [the privacy page](../docs/private-results.md#the-cost) has that run.
 R is the row bound, and a *value* is a sum of squares over all rows.
 
 ## Diagnosis
@@ -127,6 +127,35 @@ The options were compared on the recorded releases of 200 to 360 jobs.
 The Gauss-Radau rule is a true bound, given the mean, the variance and the upper end of the spectrum along a residual. That end is what no release shows: the 4 and the 1.5 are fitted.
 A job is *dear* by degrees, from a cost of 1% to one of 4%, so that caution never refuses a job under the default limit.
 Of the cheap jobs among seeds 5000 to 5119 and 6000 to 6119, 1 of 136 is refused, and it was before too. Only the second range had no say in the design.
+
+## Later changes
+
+**Each drowned component may hide a direction.** Seed 10037 has nine components of mere noise, in place of tastes that are up to 1.6 times as strong. Four draws missed 9 to 11%, and reported 7 to 8%.
+The worst case now counts for every drowned component. On the recorded releases, that gives 9 to 11%. Other dear jobs rise by up to a half, and no cost under 1% changes.
+
+**Nights measure what made their parent dear,** in place of inheriting its cost. Only a night without spare exposure still inherits.
+This showed that nights had forgotten the copied rows of seed 1085, whose components are not faint: they reported 0.7% for 1.1%, and now report 2.2%.
+
+**The merge of wide items has less noise.** Seed 494 missed 17% on a new draw. These are the ranges of the miss over six secrets, in percent. Each line includes those above it.
+
+| merge | 494 | 701 | 1130 | 2069 | 2452 |
+| --- | --- | --- | --- | --- | --- |
+| As before | 1.8 to 17 | 2.0 to 2.5 | 7.7 to 11 | 1.8 to 10 | 4.2 to 22 |
+| Up to three times the exposure | 1.1 to 13 | 1.6 to 2.3 | 7.9 to 11 | 1.4 to 8.7 | 2.9 to 19 |
+| With the crawlers' direction | 1.2 to 12 | 1.4 to 2.1 | 7.8 to 11 | 1.7 to 9.7 | 3.3 to 13 |
+| With the items that the frame holds by half | 1.3 to 12 | 1.4 to 2.4 | 3.7 to 8.8 | 1.6 to 2.9 | 2.3 to 19 |
+| **All of them scaled as the weakest spare** | 0.5 to 3.0 | 1.2 to 1.5 | 3.6 to 8.6 | 0.6 to 1.3 | 2.9 to 11 |
+
+Without a cap, the weakest direction sets the noise of the white scores' Gram matrix. So scaling a suspect by its own value multiplied its noise by that value over the weakest.
+
+**A job that has measured its long rows assumes no cut spare.** Seeds 8232 and 9020 then commit, at 0.7% for 1.2%. The crawlers of seed 2422, for which that term was made, miss at most 0.42 of their bound in eight draws.
+
+**Two attempts to lower overstated costs were not kept.** They were tried on recorded releases.
+
+| option | result |
+| --- | --- |
+| On a flat spectrum, lift each further component to a lower rank of the semicircle, not to its edge | A night falls from 1.7% to 1.2% for a miss of 0.7%. But seed 9001 then misses 1.13 times its bound. |
+| Take the larger of the edge's two allowances, not their sum | Lowers costs by at most a tenth, and takes one night from 0.93 to 0.98 of its bound |
 
 ## The tail of the check
 

@@ -140,6 +140,15 @@ Such a first job now has an exposure of 2.4 in place of 2.0. The steps were trie
 A night can still be far off on a weak component that has caught a few percent of a spike's direction. On the tuning seeds, 3 of 715 components were 34 to 56% off. The night has exposure for about two tries to find that cap.
 That is not shown to be a limit: two sets of rows that differ in ten rows are up to 50 deviations apart at the night's mu squared of 27. The stated error was null there.
 
+Most of those errors are the noise of a cap that is several times too high. Lower caps did not make them rarer, so none of these was kept. The nights are seeds 10 to 17 with 16 secrets each.
+
+| the raised cap is a sixth of | nights over 30% off, of 128 | the worst error's median | its largest |
+| --- | --- | --- | --- |
+| **What is lacking, plus 3 deviations** | 5 | 4.7% | 108% |
+| The same, plus 1 deviation | 5 | 4.7% | 51% |
+| That, and a suspected try goes from 3 deviations short | 4 | 4.9% | 240% |
+| What is lacking, if that is over 2 deviations | 4 | 3.9% | 108% |
+
 ## Limits
 
 - **A component that is mostly one row has no measurable variance.** In a run of case 302, one row was 41 to 67% of each of six components. Without that row, the variance is 33 to 59% of what it is with it.
@@ -153,3 +162,10 @@ That is not shown to be a limit: two sets of rows that differ in ten rows are up
 
 At the default limit, the width is not shown to be a limit. No try has a mu over 4.5, which leaves one row in doubt: 6% of the weakest variance on the campaign's 9,000 rows.
 But that mu is our own choice, a whole night has 5.2, and the job states 12 to 21%.
+
+## A joint move beside a capped variance
+
+Under `epsilon = 13`, 2 of 16 chains of four jobs stated the first variance 11 to 13% too low, and 3 of 16 did in 0.7.0. A night's caps cut that variance by an eighth, which is usually excused.
+But when all variances moved together by a few percent, the night took every one as measured, the cut one too. We tried to let a capped variance follow only the median move.
+That mended one of the two chains. In the other, the value that the night starts from seems to be low already. But beside a column of incomes, the change left a variance over ten times off.
+So we took it out again, and the low variance is a known issue.

@@ -60,6 +60,18 @@ On an overloaded machine, 4,000 of the benchmark's rows took these seconds for 1
 
 The masked load cost that much although it was hardly ever taken.
 
+**Real nodes gained far less than that table promised.** These are three runs each of `python -m benchmarks.scores vectors` at 101b5106, in CPU seconds for
+1e9 entries. The goal for the last column was 2, so it is missed.
+
+| entries | load on 32 cores | nodes | client | a job's reading, layout and int8 product | times that |
+| --- | --- | --- | --- | --- | --- |
+| 2.5e8 | about 20 | 52 to 57 | 2.3 to 2.6 | 8.4 to 11.5 | 5.2 to 7.1 |
+| 1e9 | rising from 11 to 58 | 90 to 93 | 3.0 to 3.2 | 11.0 to 18.0 | 5.2 to 8.5 |
+
+The kernel had 79% of a node's samples in a profile. The likely cause is the totals, by a count that no experiment has tested. A row has 6.5 entries in a slab,
+and each visit reads and writes its 26 lines of float64 totals. A part's totals take 6.5 MB, so they come from the L3 cache that all cores share, or from main
+memory. Slabs of 2,048 items and 64 components would cut that traffic to a third. They have not been built.
+
 Readers have no compiler, and nodes do not load scipy, so they cannot share the product. They share all that surrounds it, in `scores/formulas.py`.
 
 The anomaly's sample was first one entry in 16, which took 5 of a node's 23 CPU seconds of arithmetic for 1e9 entries. With one in 64, and sums by `reduceat`,

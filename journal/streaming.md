@@ -50,7 +50,8 @@ in one turn, and the process peaked at 0.86 GB.
 
 ## Whole jobs
 
-[Performance](../docs/performance.md#from-disk) has the runs, of commit b313216b. The goal was 1e10 entries, which need 71 GB, and we could use 40. So the largest had 4.4e9.
+The first runs were of commit b313216b, with daily counts, k = 32, and three threads and 0.9 GiB a node. The goal was 1e10 entries, which need 71 GB, and we could use 40.
+So the largest had 4.4e9. Its cold job took 352 s and its night 87, and the disks held at most 7.1 bytes an entry.
 
 Its night kept within a fifth of the rows' bytes, and took 4.3 times as long as one of a quarter the size. But it took 2.3 times its computing time, for a goal of 1.25.
 The products were not the cause:
@@ -63,12 +64,54 @@ The products were not the cause:
 | the price | 10 | 9.2 |
 
 - The rows' sizes and the items' sums claim the memory of a shard's CSR arrays, 24 bytes an entry, though they work on pieces. With 0.9 GiB that allows about one task at a time.
-  They are the first thing to mend, and we have not tried it.
 - The night read the tiles eight times.
-- The cold job's snapshot took 123 s. Each node read 14 to 17 GB that were not scratch, for about 3.6 GB of rows. We suspect the disk's read-ahead of 8 MiB, whose pages were dropped before their use.
-- One node held 2.9 GB during the cold job. We suspect what the load had left in its heap, but did not check.
+- The cold job's snapshot took 123 s. Each node read 14 to 17 GB that were not scratch, for about 3.6 GB of rows. We suspected the disk's read-ahead of 8 MiB.
+- One node held 2.9 GB during the cold job.
 - `job plan` had each node's scratch within 5% at the larger size, and up to half too low at the smaller. Its times were far too short: its weights were fitted to earlier code,
   in memory and on an idle machine. None of these jobs had an earlier one of its kind, from which a plan would take its pace.
+
+## Ten billion entries
+
+[Another entry](shard-memory.md) tells how the claims, the clock and the 2.9 GB were mended. Read-ahead was a wrong guess. The benchmark had sent batches that span all keys,
+so each of 1,024 shards read a whole page of every file, and a file had only 128. It now loads by key hash, as `farspan ingest` does, and read-ahead is as it was.
+A node of a cold job then read 4.3 GB for its 4.1 GB of rows. Rows that come by `rows.put` still pay for those pages until they are compacted.
+
+To fit the disk, the values are ones, k is 32, and the days that no night drops are stored as one. Each run was made once, with 1.4 GiB a node, on a machine that was busy with other work.
+[Performance](../docs/performance.md#from-disk) has the command.
+
+| entries, threads a node | job | seconds | computing | reading | time over the larger | GB from the disk | a node's memory, GB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1.03e10, two | cold | 364 | 284 | 228 | 1.28 | 345 | 1.48 |
+| | night | 136 | 96 | 52 | **1.42** | 98 | 1.44 |
+| | second night | 120 | 89 | 49 | **1.36** | 97 | 1.42 |
+| 1.03e10, one | cold | 429 | 385 | 238 | 1.11 | 320 | 1.40 |
+| | night | 145 | 123 | 53 | 1.19 | 98 | 1.38 |
+| 1.02e9, one, in memory | cold | 68.5 | 57.7 | 0.5 | 1.19 | 1.3 | 1.14 |
+| | night | 14.8 | 11.7 | 0.1 | 1.27 | 0.2 | 1.37 |
+
+**With two threads the nights missed the goal of 1.25.** We tried one thread only after that. It meets the goal by computing longer, and not by ending sooner.
+The runs with one thread also had a higher priority than the machine's other work. Computing is the time for which a thread has a task, so it includes waits for a core or for the interpreter:
+a night's threads had 370 s in all when there were three, and 530 to 570 when there were six.
+
+| phase | two threads: seconds | computing | one thread: seconds | computing |
+| --- | --- | --- | --- | --- |
+| patching the tiles | 33.9, 28.4 | 10.6, 10.4 | 22.9 | 15.7 |
+| moments | 50.7, 43.2 | 42.7, 37.0 | 62.3 | 52.1 |
+| the pass | 40.1, 38.5 | 33.6, 32.6 | 53.7 | 49.7 |
+| the price | 10.0, 9.6 | 8.6, 8.5 | 5.7 | 4.9 |
+
+The miss lies in the patch, which reads and writes all tiles. Without it, those nights took 1.20 and 1.18 times their computing.
+
+A pass reads the tiles twice, but a night still reads them eight times: for the patch, the digest, the rows' sizes, the items' sums, the sizes over the items' scales, and three products.
+These changes were not tried, since wrong answers elsewhere had to be mended first:
+
+- Take the digest and the rows' sizes while a patched shard is still in memory. That saves two reads, or one under IDF, and gives the threads work while the disk is busy.
+  By our arithmetic, the nights with two threads would then take about 1.2 times their computing.
+- Sync the tiles' folder once. Today the removal of each old file can sync it, just before the next file is written.
+- Let a sweep read its next batch while it multiplies. The sweep of the popular items can outlast its partner, and then reads and computes in turns.
+
+The first try at this size was given up. Its check made all rows again for every job, and printed nothing until it had ended.
+The benchmark now checks all jobs in one pass. That gives 16 components' exact variances and their residuals, but not the share of the variance that was missed.
 
 ## Not built: both products on one read
 

@@ -45,6 +45,15 @@ Single runs of 40 to 60 readers, on a busy machine:
 
 Released readers do not ask again after a wrong digest, so the node must still check every read. In a profile, nearly all of the readers' rest is in `SSLSocket.read`.
 
+With all 300 readers, little of that gain shows, and the goal is missed. These runs took turns, at a load of 20 to 53 on 32 cores:
+
+| commit | at the nodes | at the readers |
+| --- | --- | --- |
+| 23cf76c | 4.92, 5.54 and 4.37 | 11.80, 11.34 and 10.00 |
+| 101b5106 | 4.00, 5.40 and 3.69 | 8.57, 13.64 and 8.21 |
+
+So both sides together took 0.75, 1.13 and 0.83 of the time of 23cf76c.
+
 ## What could still be saved
 
 None of this is built. The gains are estimates from the table of operations.

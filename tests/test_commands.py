@@ -3,10 +3,13 @@
 import json
 import subprocess
 import sys
+from datetime import UTC, datetime
 
+import pyarrow as pa
 import pytest
 
 from farspan import Client
+from farspan.errors import Forbidden
 from farspan.inputs.generate import Recipe, matrix
 from farspan.sim.federation import Federation
 
@@ -78,7 +81,93 @@ def test_a_changed_limit_holds_the_next_version_back_and_fails_the_wait(farspan,
     client.ingest("gated", matrix(RECIPE, 0)[:500])
     farspan("job", "submit", "gated", *night, "--wait")
     client.ingest("gated", matrix(RECIPE, 0))
-    assert "version 2 is held back" in farspan("job", "submit", "gated", *night, "--wait", code=4)
+    said = farspan("job", "submit", "gated", *night, "--wait", code=4)
+    assert "version 2 is held back" in said and "version promote gated --version 2" in said
     for choice in "promote", "rollback":  # either settles it
         farspan("version", choice, "gated")
         assert "committed as version 2" in farspan("job", "wait", "night.2")
+
+
+def test_nobody_is_told_to_promote_a_version_that_a_later_one_has_superseded(farspan, federation):
+    farspan("dataset", "create", "passed", "--columns", RECIPE.columns)
+    farspan("model", "create", "passed", "--dataset", "passed", "-k", 3, "--max-row-change", 0.2)
+    client = Client(federation.connect(federation.sites[0]))
+    client.ingest("passed", matrix(RECIPE, 0)[:500])
+    farspan("job", "submit", "passed", "--wait")
+    client.ingest("passed", matrix(RECIPE, 0))
+    farspan("job", "submit", "passed", "--id", "held", "--wait", code=4)
+    farspan("model", "set", "passed", "--max-row-change", "none")
+    farspan("job", "submit", "passed", "--id", "overtaken", "--seal", "late")
+    farspan("job", "submit", "passed", "--wait")
+    for site in federation.sites:
+        Client(federation.connect(site)).rows.seal("passed", "late")
+    for job in "held", "overtaken":
+        said = farspan("job", "wait", job, code=4)
+        assert "version 4" in said and "promote" not in said
+        assert client.jobs.status(job).superseded_by == 4
+
+
+def test_a_correction_keeps_the_op_unless_it_states_one(farspan, federation, tmp_path):
+    farspan("dataset", "create", "sums", "--columns", 3)
+    farspan("model", "create", "sums", "--dataset", "sums", "-k", 1)
+    client, file = Client(federation.connect(federation.sites[0])), tmp_path / "monday/plays.csv"
+
+    def totals():
+        farspan("job", "submit", "sums", "--wait")
+        return (2 * client.model("sums").mean_).round(2).tolist()
+
+    file.parent.mkdir()
+    file.write_text("user,item,plays\nann,0,5\nbo,1,7\n")
+    farspan("ingest", "sums", file)
+    file.write_text("user,item,plays\nann,2,1\n")
+    farspan("nightly", "sums", tmp_path, "monday", "--op", "add")
+    assert "not loaded twice" in farspan("nightly", "sums", tmp_path, "monday")
+    file.write_text("user,item,plays\nann,2,3\n")
+    correction = "ingest", "sums", file, "--id", "monday", "--correct"
+    assert "pass --op replace" in farspan(*correction, "--full", code=2)
+    assert "added to 1 row with 1 entry" in farspan(*correction)
+    assert totals() == [5, 7, 3]
+    farspan(*correction, "--op", "replace")
+    assert client.ingest("sums", file, load_id="monday", correct=True).op == "replace"
+    assert totals() == [0, 7, 3]
+
+
+def test_a_night_may_have_the_id_of_an_erasure(farspan, tmp_path):
+    farspan("dataset", "create", "gone", "--columns", 3)
+    (file := tmp_path / "monday/plays.csv").parent.mkdir()
+    file.write_text("user,item,plays\nann,0,5\n")
+    farspan("ingest", "gone", file, "--op", "erase", "--id", "monday")
+    file.write_text("user,item,plays\nann,0,5\nbo,1,7\n")
+    assert "saved 1 row " in farspan("nightly", "gone", tmp_path, "monday")
+
+
+def test_a_corrected_history_keeps_its_op_on_days_that_it_lacked(farspan, federation):
+    farspan("dataset", "create", "days", "--columns", 3, "--window-days", 9)
+    client, now = Client(federation.connect(federation.sites[0])), datetime.now(UTC).timestamp()
+    lines = pa.table({"user": ["ann"] * 2, "item": [0, 1], "at": [int(now), int(now) - 86_400]})
+    client.ingest("days", lines[:1], day_column="at", load_id="log", op="add")
+    history = client.ingest("days", lines, day_column="at", load_id="log", correct=True)
+    assert [(load.op, load.batches_found) for load in history.loads] == [("add", 0), ("add", 1)]
+
+
+@pytest.mark.parametrize(
+    ("words", "cause"),
+    [
+        ("fit -k 1 --out out --wan none --mbit 5 a.csv", "--mbit sets a limit that --wan none"),
+        ("sim up --wan none --uplink", "--uplink sets a limit that --wan none"),
+        ("fit -k 1 --out out --max-norm 1 a.csv", "--max-norm needs --row-norm clip"),
+        ("model create m --dataset d -k 1 --row-norm unit --max-norm 5", "needs --row-norm clip"),
+        ("job submit m --timeout 5m", "--timeout needs --wait"),
+    ],
+)
+def test_an_option_that_would_have_no_effect_is_refused(tmp_path, words, cause):
+    line = [sys.executable, "-m", "farspan.cli", *words.split()]
+    done = subprocess.run(line, capture_output=True, text=True, timeout=600, cwd=tmp_path)
+    assert done.returncode == 2 and cause in done.stderr
+    assert not list(tmp_path.iterdir())
+
+
+def test_a_refusal_begins_with_the_missing_role(federation):
+    client = Client(federation.profile(federation.sites[0], "loader"))
+    with pytest.raises(Forbidden, match=r"^this request needs the role scorer"):
+        client.scores.lookup("any", ["ann"])

@@ -38,7 +38,7 @@ class Series:
         settings = SolverSettings(max_privacy_cost=1)
         request = JobRequest(model=self._model, settings=settings, parent=parent)
         events = [name for name in EVENTS if getattr(options, name) == night]
-        record = {"model": self._model, "night": night, "events": events}
+        record = {"model": self._model, "night": night, "events": events} | self._planned(request)
 
         name = f"{options.policy}-{self._model}-{f'night{night}' if night else 'cold'}"
         profiler = options.profile and Profiler(node_pids(federation), options.profile / name)
@@ -60,6 +60,16 @@ class Series:
                 record["faults"].append("its unharmed twin has other bits")
         self.records.append(record)
         return record
+
+    def _planned(self, request):
+        plan, site = self._clients[0].jobs.plan(request), self._federation.sites[0]
+        need = getattr(plan, "footprints", {}).get(site)  # 0.4.0 has none
+        return {
+            "planned_s": plan.seconds,
+            "planned_rounds": plan.rounds,
+            "planned_spill": plan.node_spill_bytes[site],
+            "planned_disk_bytes_per_s": need and need.disk_bytes_per_s,
+        }
 
     def _kill_s(self):
         cold, *nights = (record["wall_s"] for record in self.records)

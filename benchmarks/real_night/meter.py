@@ -62,6 +62,7 @@ def _counters(pid):
     return {
         "cpu_s": user_s + system_s,
         "system_s": system_s,
+        "loop_s": sum(_cpu_times(f"{pid}/task/{pid}")),  # of the event loop's thread
         "read_bytes": int(io["read_bytes"]),  # from the disk, and not from the page cache
         "dirtied_bytes": int(io["write_bytes"]),
         # A file that is deleted before the kernel writes it back never reaches the disk.

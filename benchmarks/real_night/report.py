@@ -60,7 +60,8 @@ def _name(job):
 
 def _headline(job):
     words = (
-        f"{job['wall_s']:.1f} s, {job['cpu_s']:.0f} CPU s, {job['cpu_s_per_1e9']:.0f} per 1e9, "
+        f"{job['wall_s']:.1f} s (planned {job['planned_s'] / job['wall_s'] - 1:+.0%}), "
+        f"{job['cpu_s']:.0f} CPU s, {job['cpu_s_per_1e9']:.0f} per 1e9, "
         f"{job['rounds']} rounds, {job['bits_per_entry']:.1f} bits, "
         f"missed {job['figures']['missed']:.3%}"
     )

@@ -104,11 +104,27 @@ class Workload:
         size = min(max(40, int(self.recipe.row_length / 4)), self.recipe.columns // 4)
         return self._rng(name).choice(self.recipe.columns, size, replace=False)
 
+    def habits_by_span(self, spans, site, start, stop):
+        """For each range of days, some users' counts as CSR rows. The ranges must have all days."""
+        people, span_of = range(start, stop), np.repeat(range(len(spans)), [*map(len, spans)])
+        rows, days, times = self._dated(site, people)
+        ends, items, times = _grouped(rows.indptr, rows.indices, days, times, span_of)
+        bounds = (ends[first:][: len(people) + 1] for first in len(people) * np.arange(len(spans)))
+        return [
+            sp.csr_array((times[at[0] : at[-1]], items[at[0] : at[-1]], at - at[0]), rows.shape)
+            for at in bounds
+        ]
+
     def _habits(self, site, people, night):
+        rows, days, times = self._dated(site, people)
+        return Events(*_within(rows.indptr, rows.indices, days, times, night, self.new_day(night)))
+
+    def _dated(self, site, people):
+        """Their rows over all days, and each entry's day and count."""
         rows = matrix(self.recipe, site, people.start, people.stop)
         seeds = self._hashes("habits", site, np.arange(people.start, people.stop))
-        window, singles = (night, self.new_day(night)), 1.0 if self.ones else SINGLES
-        return Events(*_spread(rows.indptr, rows.indices, seeds, self.days, *window, singles))
+        singles = 1.0 if self.ones else SINGLES
+        return rows, *_spread(rows.indptr, rows.indices, seeds, self.days, singles)
 
     def _happenings(self, night, site, people, users):
         """The users, items and count of all that is unusual on a night's new day."""
@@ -163,23 +179,53 @@ def _below(bits, limit):
 
 
 @numba.njit(nogil=True, cache=True)
-def _spread(indptr, indices, seeds, days, first_day, last_day, singles):
-    """Gives each entry a count and one of its user's active days. Keeps those of the window."""
-    user, item = np.empty(len(indices), np.int32), np.empty(len(indices), np.int32)
-    day, times = np.empty(len(indices), np.uint8), np.empty(len(indices), np.uint8)
+def _spread(indptr, indices, seeds, days, singles):
+    """Gives each entry one of its user's active days, and a count."""
+    day, times = np.empty(len(indices), np.uint8), np.ones(len(indices), np.uint8)
     quantiles = (np.arange(2**14) + 0.5) / 2**14
     geometric = np.ceil(np.log(quantiles) / np.log(max(1 - singles, 1e-9))).astype(np.uint8)
-    kept = 0
     for row, seed in enumerate(seeds):
         active = np.arange(days)
         for place in range(ACTIVE_DAYS):
             seed = _mix(seed)
             other = place + _below(seed, days - place)
             active[place], active[other] = active[other], active[place]
-        for column in indices[indptr[row] : indptr[row + 1]]:
-            bits = _mix(seed + np.uint64(column))
-            when = active[_below(bits, ACTIVE_DAYS)]
-            user[kept], item[kept], day[kept] = row, column, when
-            times[kept] = geometric[bits & np.uint64(len(geometric) - 1)]
-            kept += first_day <= when <= last_day
-    return user[:kept], item[:kept], day[:kept], times[:kept]
+        for entry in range(np.uint64(indptr[row]), np.uint64(indptr[row + 1])):
+            bits = _mix(seed + np.uint64(indices[entry]))
+            day[entry] = active[np.uint64(_below(bits, ACTIVE_DAYS))]
+            if singles < 1:
+                times[entry] = geometric[bits & np.uint64(len(geometric) - 1)]
+    return day, times
+
+
+@numba.njit(nogil=True, cache=True)
+def _within(indptr, indices, days, times, first_day, last_day):
+    """The `Events` of a window. They overwrite the arrays."""
+    users, kept = np.empty(len(indices), np.int32), np.uint64(0)
+    for row in range(len(indptr) - 1):
+        for entry in range(np.uint64(indptr[row]), np.uint64(indptr[row + 1])):
+            users[kept], indices[kept], times[kept] = row, indices[entry], times[entry]
+            days[kept] = day = days[entry]
+            kept += np.uint64(first_day <= day <= last_day)
+    return users[:kept], indices[:kept], days[:kept], times[:kept]
+
+
+@numba.njit(nogil=True, cache=True)
+def _grouped(indptr, indices, days, times, span_of):
+    """CSR arrays with all rows of the first span of days, then those of the second, and so on."""
+    counts = np.zeros((len(indptr) - 1, span_of[-1] + 1), np.uint64)
+    for row, own in enumerate(counts):
+        for day in days[indptr[row] : indptr[row + 1]]:
+            own[np.uint64(span_of[day])] += np.uint64(1)
+    ends = np.zeros(counts.size + 1, np.int32)
+    ends[1:] = counts.T.copy().cumsum()
+    items, values = np.empty_like(indices), np.empty_like(times)
+    places = np.empty(counts.shape[1], np.uint64)
+    for row in range(len(counts)):
+        places[:] = ends[row : -1 : len(counts)]
+        for entry in range(np.uint64(indptr[row]), np.uint64(indptr[row + 1])):
+            span = np.uint64(span_of[days[entry]])
+            place = places[span]
+            items[place], values[place] = indices[entry], times[entry]
+            places[span] = place + np.uint64(1)
+    return ends, items, values

@@ -127,7 +127,9 @@ class Guarantee(Struct, frozen=True):
     complete: bool  # False: it lacks jobs of earlier releases, or a message that a restore forgot
 
     def __str__(self) -> str:
-        left_out = "" if self.complete else ", not counting jobs that have no such figure"
+        if not (self.complete or self.epsilon):
+            return "an unknown epsilon"
+        left_out = "" if self.complete else ", not counting jobs whose epsilon is unknown"
         return f"epsilon {self.epsilon:,.1f} at delta {self.delta:g}{left_out}"
 
 
@@ -179,8 +181,8 @@ class Privacy(Struct, frozen=True, kw_only=True):
     def __str__(self) -> str:
         return (
             f"About {self.bounded_share:.2%} of the rows were longer than {self.row_bound:.3g}, "
-            "and were scaled down to that. The result and its cost are of the rows so bounded. "
-            f"For one whole row, this job has epsilon {self.epsilon:,.1f} at delta {self.delta:g}."
+            "and were scaled down to that. The result and its cost refer to the clipped rows. "
+            f"For one row, this job has epsilon {self.epsilon:,.1f} at delta {self.delta:g}."
         )
 
 
@@ -195,7 +197,7 @@ class Forecast(Struct, frozen=True):
         costs = dict.fromkeys(f"{cost:.2%}" for cost in (self.least_cost, self.most_cost))
         return (
             f"privacy would cost about {' to '.join(costs)} of the variance, "
-            f"at an epsilon of about {self.epsilon:,.1f} for a whole row"
+            f"at an epsilon of about {self.epsilon:,.1f} for one row"
         )
 
 

@@ -1,4 +1,4 @@
-"""Durations as people type them, and sizes as they read them."""
+"""Durations as people type them, and sizes and counts as they read them."""
 
 import re
 
@@ -12,6 +12,10 @@ def parse_seconds(text: str) -> float:
     if match is None:
         raise BadInput(f"{text!r} is not a duration, such as 90s, 15m or 6h")
     return float(match[1]) * _SECONDS[match[2]]
+
+
+def describe_count(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'s' * (count != 1)}"
 
 
 def describe_bytes(count: float) -> str:

@@ -51,7 +51,7 @@ async def test_an_erasure_that_falls_due_cancels_a_backup(stage, store, monkeypa
     await reached.wait()
     with_the_row = copies_in_log(stage, "b")
     await stage.rows["b"].erase("d", ["first"], within_s=1)
-    with pytest.raises(NotReady, match="cancelled, because an erasure fell due"):
+    with pytest.raises(NotReady, match="cancelled, because an erasure must remove rows"):
         await backup
     await eventually(lambda: stage.services("b").rows.holdings("d").erasures[0].done)
     assert not with_the_row & copies_on_disk(stage, "b") and not names(store, "manifests")

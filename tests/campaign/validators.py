@@ -276,7 +276,7 @@ def _met_a_full_load(facts: Facts, job: str, reason: str) -> bool:
 
 def _is_loss(reason: str) -> bool:
     causes = ("wiped or restored", "settled a loss", "lost its record", "is taken", "has forgotten")
-    causes += ("lost its past during the job", "was added", "was retired")
+    causes += ("lost its state during the job", "was added", "was retired")
     return any(cause in reason for cause in causes)
 
 

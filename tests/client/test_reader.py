@@ -31,19 +31,34 @@ class Refuse:
 
 sys.meta_path.insert(0, Refuse())
 from farspan import Client, LongTable, Model
-
+"""
+READS = """
 model = pickle.load(sys.stdin.buffer)
 rows = [{"a": 1, "b": 2}]
 model.transform(rows), model.fraud_score(rows), model.save(sys.argv[1])
 print(model.recommend(rows)[0][0].item)
+"""
+WRITES = """
+from farspan.client.scores import ScoresClient
+
+for method in Client.ingest, ScoresClient.write:
+    try:
+        method(None, "name", "path")
+    except ModuleNotFoundError as error:
+        print(error)
 """
 
 
 def test_a_reader_imports_only_numpy_scipy_and_msgspec(tmp_path):
     assert {Requirement(r).name for r in READER["dependencies"]} == {"msgspec", "numpy", "scipy"}
     model = pickle.dumps(model_of(np.eye(3, 2), np.zeros(3), np.ones(2), ["a", "b", "c"]))
-    command = [sys.executable, "-c", ONLY_THE_READER_S, tmp_path]
+    command = [sys.executable, "-c", ONLY_THE_READER_S + READS, tmp_path]
     assert subprocess.check_output(command, input=model) == b"c\n"
+
+
+def test_a_reader_that_writes_is_told_to_install_the_full_package():
+    said = subprocess.check_output([sys.executable, "-c", ONLY_THE_READER_S + WRITES], text=True)
+    assert said.count("install farspan in place of farspan-reader") == 2
 
 
 def test_the_lock_file_fits_both_distributions():

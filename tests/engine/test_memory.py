@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from farspan.errors import Unavailable
-from farspan.runtime.memory import Memory, divide
+from farspan.runtime.memory import Memory, Shape, divide
 from farspan.runtime.scratch import Key, Scratch
 from farspan.runtime.spill import SLICED_BLOCK_BYTES, WHOLE_BLOCK_BYTES, Spill
 
@@ -14,13 +14,13 @@ GIB, STRIP = 2**30, 8 * 2**20
 
 @pytest.mark.parametrize("budget", [2**20, GIB, 2 * GIB, 64 * GIB])
 def test_the_parts_fit_the_budget(budget):
-    memory = divide(budget, 4, 8_000_000, STRIP)
+    memory = divide(budget, 4, Shape(8_000_000, STRIP))
     assert min(memory) > 0
     assert memory.kept_bytes + 2 * memory.work_bytes <= budget
 
 
 def test_a_large_budget_goes_mostly_to_state():
-    assert divide(32 * GIB, 4, 1_000_000, STRIP).kept_bytes > 24 * GIB
+    assert divide(32 * GIB, 4, Shape(1_000_000, STRIP)).kept_bytes > 24 * GIB
 
 
 def test_scratch_holds_values_up_to_a_limit_and_spills_them_unchanged(tmp_path):
@@ -114,3 +114,9 @@ def test_release_frees_the_file_of_an_array_that_only_garbage_holds(tmp_path):
     scratch.drop(key)
     scratch.release()
     assert len(os.listdir("/dev/fd")) <= before
+
+
+@pytest.mark.parametrize("gib", [0.6, 0.9, 1.5])
+def test_a_small_budget_leaves_the_libraries_what_an_idle_node_holds(gib):
+    memory = divide(int(gib * GIB), 2, Shape(400_000, STRIP // 4))
+    assert 0.3e9 + memory.kept_bytes + 2 * memory.work_bytes <= gib * GIB

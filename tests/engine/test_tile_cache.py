@@ -222,3 +222,24 @@ def test_the_guess_at_the_shards_counts_a_row_once(run, monkeypatch):
         cut = await night(node.cache.rows, "job")
         assert lasting.shard_count(*node.cache.rows.size_bound(cut)) == 128
         assert await node.cache.likely_shards(cut) == 4
+
+
+def test_a_doubtful_guess_at_the_shards_reads_much_but_holds_little(run, monkeypatch):
+    """These rows lie on the border between 256 shards and 512."""
+    monkeypatch.setattr(lasting, "shard_count", lambda rows, *_: shard_count(rows * 2**10, 0, 0))
+
+    @run(30)
+    async def story(node):
+        async def noting(*shard):
+            rows, held = await folded(*shard)
+            samples.append(rows.key_hashes)
+            return rows, held
+
+        batch = Batch.from_matrix(np.arange(2**14), sp.csr_array(np.ones((2**14, 1))))
+        await node.rows.put("d", "all", batch, day=today() - timedelta(1))
+        cut, folded, samples = await night(node.cache.rows, "job"), node.cache.rows.folded, []
+        monkeypatch.setattr(node.cache.rows, "folded", noting)
+        assert await node.cache.likely_shards(cut) in (256, 512)
+        read = np.concatenate(samples)
+        assert len(set(read)) == len(read) > 2**14 / 20
+        assert max(map(len, samples)) < 2**14 / 256

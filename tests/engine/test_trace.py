@@ -1,10 +1,12 @@
 import asyncio
 import time
+from types import SimpleNamespace
 
 import pytest
 
 from farspan.border.api import Delivery
 from farspan.runtime import trace as tracing
+from farspan.runtime.timeline import Timeline
 from farspan.runtime.trace import Trace
 
 
@@ -65,3 +67,25 @@ def test_a_blocked_event_loop_does_not_pass_for_the_network():
     trace = Trace()
     asyncio.run(run())
     assert trace.end_phase().seconds["event loop"] >= 0.08
+
+
+def test_a_store_s_computing_does_not_pass_for_its_disk(clock):
+    trace, work = Trace(), at_once(lambda: clock.append(clock.pop() + 5))
+    asyncio.run(trace.wait_for_store("rows", work, lambda: 3))
+    assert trace.end_phase().seconds == {"computing: rows": 3, "disk: rows": 2}
+
+
+def test_a_phase_is_a_replay_only_if_an_earlier_attempt_has_done_it(clock):
+    def attempt(*phases):
+        timeline.follow(dict, trace := Trace())
+        for phase in phases:
+            timeline.begin(phase)
+            asyncio.run(trace.wait("work", at_once(lambda: clock.append(clock.pop() + 1000))))
+        timeline.end_phase()
+
+    timeline = Timeline("a", SimpleNamespace(sent_bytes=dict, waiting_for=list), 1, lambda _: None)
+    attempt("moments", "pass")
+    timeline.interrupt("a node is down")
+    attempt("moments", "pass", "price", "round", "price")
+    paths = {phase.name: phase.critical_path_s for phase in timeline.progress.timeline}
+    assert paths["moments"] == {"work": 1000, "replay": 1000} and paths["price"] == {"work": 2000}

@@ -200,7 +200,7 @@ def test_a_job_gets_what_the_strictest_site_allows():
 
 def test_no_allowance_lets_a_cold_job_take_the_nights():
     site, bill = Site(), Bill("j", purpose(False), Allowance(LIMIT, LIMIT))
-    with pytest.raises(Refused, match="kept for warm nights"):
+    with pytest.raises(Refused, match="reserved for nightly jobs"):
         for number in range(100):
             limit = with_nights_kept(site.ledger(), Limit(LIMIT))
             site.pay(bill, bytes([number]), LIMIT / 100, [limit])

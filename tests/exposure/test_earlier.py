@@ -71,10 +71,11 @@ def test_the_total_says_that_it_leaves_their_jobs_out(stored):
     old = {"d": {"paid": {date(2030, 1, 1): 3.0}}}
     site = replayed(old) if stored == "checkpoint" else replayed({}, *job("d", [1], 3.0))
     ledger = Ledger(site, "d")
+    assert str(ledger.total()) == "an unknown epsilon"
     ledger.pay(Bill("new", purpose(False), Allowance(1, 1)), b"new", 1.0, 4.0, LIMITS)
     assert ledger.spent() == 4
     assert str(ledger.total()) == (
-        "epsilon 12.7 at delta 1e-08, not counting jobs that have no such figure"
+        "epsilon 12.7 at delta 1e-08, not counting jobs whose epsilon is unknown"
     )
 
 

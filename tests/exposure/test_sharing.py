@@ -111,7 +111,7 @@ async def test_a_budget_with_room_for_nights_goes_on_after_an_upgrade(stage):
     await budget(stage).recover({"d": Witnessed({NO_DAY: 8.7}, 0, 0.0)})
     stage.script.pays = True
     await stage.submit("asked", warm=False, allowance=Allowance(1, 1))
-    with pytest.raises(Refused, match="kept for warm nights"):
+    with pytest.raises(Refused, match="reserved for nightly jobs"):
         await stage.wait("asked")
     await stage.commit("night")
     assert 9 < stage.spent("a") < 9.2

@@ -134,6 +134,15 @@ def test_a_load_that_erases_says_how_many_of_its_keys_had_rows(site):
         site.load([ANN], op="erase", as_of=TODAY)
 
 
+def test_a_corrected_erasure_does_not_load_the_users_that_it_lists(site):
+    site.declare()
+    site.load([ANN, BO])
+    site.load([ANN], op="erase", load_id="list")
+    with pytest.raises(Conflict, match="list is the id of an erasure"):
+        site.load([ANN, ("bo", "a", 9)], load_id="list", correct=True)
+    site.check([BO])
+
+
 def test_a_dataset_that_fails_keeps_no_other_from_its_erasure(site, monkeypatch):
     def erase_but_in_c(client, dataset, *arguments):
         if dataset == "c":

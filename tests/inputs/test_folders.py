@@ -124,6 +124,13 @@ def test_folders_of_several_days_are_not_one_day(tmp_path):
     assert days(tmp_path / "2027-01-05") == [None]  # it may be named after the night of its export
 
 
+def test_the_doubt_about_a_value_names_each_candidate(tmp_path):
+    events = {"user_id": ["u"], "track_id": ["a"], "device": ["web"], "ms_played": [900]}
+    put(tmp_path / "0.parquet", pa.table(events))
+    with pytest.raises(BadInput, match="'device' or 'ms_played' may or may not be the value"):
+        read(tmp_path)
+
+
 def test_a_partition_that_may_have_a_role_needs_an_option(tmp_path):
     put(tmp_path / "a/grade=5/0.parquet", pa.table({"user": ["u"], "item": ["a"]}))
     with pytest.raises(BadInput, match="'grade' may or may not be the value"):

@@ -52,7 +52,7 @@ def test_a_plan_takes_the_longer_of_computing_and_reading():
         sites = {site: replace(own, footprint=need) for site, own in capacities().items()}
         return predict(JobRequest(model="m"), 200, 10**6, sites, 10**12).compute_seconds
 
-    assert seconds(1e15) == seconds(None)
+    assert seconds(1e15) == pytest.approx(seconds(None))
     assert seconds(1e7) == pytest.approx(10 * seconds(1e8), rel=0.01)
 
 
@@ -78,17 +78,8 @@ def test_a_job_fits_if_it_does_without_the_fullest_node():
     assert not of_share([server(9 * TB), server(0), server(0)]).fits, "a version has two copies"
 
 
-@pytest.mark.parametrize("policy", ["open", "private"])
-@pytest.mark.parametrize(
-    ("recipe", "values", "value_bytes"),
-    [
-        (Recipe(60_000, 2000, 30, sites=2, values="binary"), "raw", 0),
-        (Recipe(6000, 40_000, 50, sites=2), "raw", 1),
-        (Recipe(4000, 6000, 600, sites=2), "log1p", 1),
-    ],
-    ids=["tall", "wide", "crowded"],
-)
-def test_the_model_brackets_what_jobs_cache(monkeypatch, recipe, values, value_bytes, policy):
+def modelled_and_cached(monkeypatch, recipe, values, value_bytes, policy):
+    """Yields the footprint of a cold job and of a warm one, each with the most that it cached."""
     peak_bytes = 0
 
     class Measured(LocalSite):
@@ -108,8 +99,36 @@ def test_the_model_brackets_what_jobs_cache(monkeypatch, recipe, values, value_b
         parent = inprocess.fit(matrices, 16, settings, parent=parent, warm=warm, **options)
         job, no_memory = demand(recipe.columns, 16, warm), [Room(1, 1, TB, TB)]
         need = footprint(job, size, no_memory, policy != "open", copies=1)
+        yield need, peak_bytes
+
+
+@pytest.mark.parametrize("policy", ["open", "private"])
+@pytest.mark.parametrize(
+    ("recipe", "values", "value_bytes"),
+    [
+        (Recipe(60_000, 2000, 30, sites=2, values="binary"), "raw", 0),
+        (Recipe(6000, 40_000, 50, sites=2), "raw", 1),
+        (Recipe(4000, 6000, 600, sites=2), "log1p", 1),
+    ],
+    ids=["tall", "wide", "crowded"],
+)
+def test_the_model_brackets_what_jobs_cache(monkeypatch, recipe, values, value_bytes, policy):
+    for need, peak_bytes in modelled_and_cached(monkeypatch, recipe, values, value_bytes, policy):
         assert need.least_disk_bytes < peak_bytes
         assert 0.5 < need.spill_bytes / peak_bytes < 3
+
+
+@pytest.mark.parametrize(
+    ("recipe", "value_bytes", "policy"),
+    [
+        (Recipe(6000, 200_000, 20, sites=2), 1, "private"),
+        (Recipe(100_000, 40, 5, "equal", sites=2, values="real", tastes=10), 4, "open"),
+    ],
+    ids=["rare items", "few items"],
+)
+def test_a_job_that_skips_most_work_is_not_refused_for_it(monkeypatch, recipe, value_bytes, policy):
+    for need, peak_bytes in modelled_and_cached(monkeypatch, recipe, "raw", value_bytes, policy):
+        assert need.least_disk_bytes < peak_bytes
 
 
 def test_a_job_that_cannot_fit_is_refused_before_it_starts(tmp_path):

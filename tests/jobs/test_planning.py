@@ -8,6 +8,7 @@ from farspan.jobs import planning
 from farspan.jobs.api import JobRequest
 from farspan.jobs.cost import CostModel
 from farspan.jobs.planning import Precedent, parts_of, predict
+from farspan.runtime.estimate import Estimate
 from farspan.sitelog.api import Hardware
 from farspan.specs import SolverSettings
 from tests.jobs.builders import capacity
@@ -48,8 +49,9 @@ def test_uneven_sites_and_links_that_are_measured_roughly_get_equal_shares():
 
 @pytest.mark.parametrize(("rough", "rate", "equal"), [(1, 2.5, 1), (0, 2.5, 0), (1, 5, 0)])
 def test_short_bursts_move_shares_only_if_a_link_seems_far_slower(rough, rate, equal):
-    """On real links of 50 Mbit/s, probes read 16 to 35."""
-    sites = federation(lambda a, b: RATE / (rate if "d" in (a, b) else 1))
+    """On real links of 50 Mbit/s, probes read 16 to 35. With fast cores, the links bound a job."""
+    fast = dict.fromkeys(SITES, 4.0)
+    sites = federation(lambda a, b: RATE / (rate if "d" in (a, b) else 1), speeds=fast)
     for name, site in sites.items():
         links = {peer: replace(link, rough=bool(rough)) for peer, link in site.links.items()}
         sites[name] = replace(site, links=links)
@@ -150,7 +152,10 @@ def test_sites_on_one_machine_wait_for_each_other():
         return {site: replace(c, hardware=Hardware(machine_of(site), 12.0)) for site, c in sites}
 
     assert compute_s(on(SITES.index)) == pytest.approx(compute_s(federation(entries=10**10)))
-    assert compute_s(on(lambda site: 0)) == pytest.approx(6 * compute_s(on(SITES.index)), rel=0.1)
+    shared = on(lambda site: 0)
+    cpu_s = CostModel(shared, 10**6, 200, SolverSettings()).cpu_s(dict.fromkeys(SITES, 1 / 6))
+    assert compute_s(shared) == pytest.approx(sum(cpu_s) / 12, rel=0.02)
+    assert compute_s(shared) > 3 * compute_s(on(SITES.index))
 
 
 def test_a_precedent_gives_its_time_again_and_slower_links_add_to_it():
@@ -158,6 +163,40 @@ def test_a_precedent_gives_its_time_again_and_slower_links_add_to_it():
 
     def seconds(rate):
         sites = federation(lambda a, b: rate)
-        return predict(JobRequest(model="m"), 200, 10**6, sites, 10**12, last).seconds
+        expected = last.amend(Estimate(0, 0), 10**6)
+        return predict(JobRequest(model="m"), 200, 10**6, sites, 10**12, last, expected).seconds
 
-    assert seconds(RATE) == pytest.approx(100, abs=1) and seconds(RATE / 10) > 150
+    assert seconds(RATE) == pytest.approx(100, abs=1)
+    sending_s = 2000 * 10**6 / 30 / (RATE / 10)
+    assert sending_s < seconds(RATE / 10) < sending_s + last.work_s
+    assert seconds(RATE / 20) - seconds(RATE / 10) == pytest.approx(sending_s, rel=0.1)
+
+
+def test_a_precedent_with_a_third_of_the_rows_is_scaled_up():
+    last = Precedent(1, rounds=3, bytes_per_column=1, wall_s=1000, work_s=1000)
+    sites = {site: replace(c, rows=10**7) for site, c in federation(entries=10**11).items()}
+    expected = Estimate(10**6, rounds=3)
+
+    def seconds(precedent):
+        return predict(
+            JobRequest(model="m"), 200, 10**6, sites, 10**12, precedent, expected
+        ).seconds
+
+    assert seconds(last._replace(size=1 / 3)) == pytest.approx(3 * seconds(last), rel=0.1)
+
+
+def test_a_first_night_takes_only_its_pace_from_the_cold_job():
+    def plan(warm, precedent=None):
+        expected = Estimate(10**6, rounds=0 if warm else 5, warm=warm, private=True)
+        sites = federation(entries=10**11)
+        return predict(JobRequest(model="m"), 200, 10**6, sites, 10**12, precedent, expected)
+
+    cold = Precedent(1, rounds=5, bytes_per_column=1, wall_s=2 * plan(False).seconds, work_s=0)
+    night = plan(True, cold)
+    assert night.seconds == pytest.approx(2 * plan(True).seconds, rel=0.02)
+    assert (night.rounds, night.based_on_version) == (0, None)
+
+
+def test_the_time_of_computing_follows_the_speed_of_the_cores():
+    slow = federation(speeds=dict.fromkeys(SITES, 0.5), entries=10**10)
+    assert compute_s(slow) == pytest.approx(2 * compute_s(federation(entries=10**10)), rel=0.02)

@@ -169,6 +169,7 @@ def test_a_node_is_replaced_and_the_site_restarted_without_losing_a_row(site, de
         connection.request("POST", url("faults"))
     connection.close()
     lines = [json.loads(line) for line in (site.folder / "n3.log").read_text().splitlines()]
+    assert lines[0]["message"].startswith("loading kernels")
     assert [line["message"] for line in lines].count("serving") == 2
     assert [line for line in lines if line["level"] == "error"] == []
 

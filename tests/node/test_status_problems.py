@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from farspan.border.api import LinkState
 from farspan.exposure.api import Standing
 from farspan.jobs.checkup import Checkup
 from farspan.node.status_api import DatasetStatus, NodeStatus, SiteStatus
@@ -24,7 +25,7 @@ HEALTH = SimpleNamespace(
 WELL = {"write_error": None, "write_wait_s": 0, "unreached": [], "log": None}
 
 
-def severities(progress=None, datasets=(), **n1):
+def problems(progress=None, datasets=(), links=(), **n1):
     nodes = [
         NodeStatus(
             node=node,
@@ -44,12 +45,25 @@ def severities(progress=None, datasets=(), **n1):
         now_us=0,
         leader="n0",
         nodes=nodes,
-        links={},
+        links=dict(links),
         datasets=list(datasets),
         models={},
         jobs=[job] if progress else [],
     )
-    return [problem.severity for problem in find_problems(status)]
+    return find_problems(status)
+
+
+def severities(*args, **options):
+    return [problem.severity for problem in problems(*args, **options)]
+
+
+@pytest.mark.parametrize("peers", ["b", "bc"])
+def test_a_half_done_upgrade_is_not_blamed_on_the_network(peers):
+    refusal = '{"error":"BadInput","message":"this border speaks farspan-border/5, not ..."}'
+    link = LinkState(reachable=False, problem=f"node n2: {refusal}")
+    found = problems(links=dict.fromkeys(peers, link))
+    assert [problem.severity for problem in found] == ["critical"] * len(peers)
+    assert all("runs another release" in problem.cause for problem in found)
 
 
 @pytest.mark.parametrize("fault", [{"unreached": ["n2"]}, {"write_wait_s": 9}])

@@ -129,7 +129,7 @@ async def test_a_private_job_shows_its_cost_and_what_is_left_of_the_budget(world
     await page.open(world.report(1))
     shown = await facts(page)
     assert (shown["Accepted cost"], shown["Exposure"]) == ("100.000%", f"{quality.exposure:.3g}")
-    assert share(shown["Privacy's cost"]) == pytest.approx(quality.privacy_cost, abs=1e-5)
+    assert share(shown["Privacy cost"]) == pytest.approx(quality.privacy_cost, abs=1e-5)
 
     nights = []  # each as (noise, number)
     await page.open(world.page_of("home"))

@@ -76,3 +76,11 @@ def test_the_lengths_of_the_messages_follow_no_row(warm):
     options = {"parent": fit(USUAL, K, ANY_COST, policy="private"), "warm": True} if warm else {}
     first = Run(USUAL, options)
     assert_contained(first, Run(with_row(USUAL, ROWS["a huge row"]), options, first))
+
+
+@pytest.mark.parametrize("rows", [60_000, 100_000])
+def test_the_noise_of_cheap_passes_does_not_stay_in_a_first_job(rows):
+    """With masks and all of its exposure, noise costs little here. Without them it costs 0.4%."""
+    sites = generated(rows, 2000, 30, sites=6, values="binary")
+    found = trials.outcome("", sites, fit(sites, 16, ANY_COST, policy="private"))
+    assert found.true < 1.5e-3 and not found.faults()

@@ -15,6 +15,7 @@ ONCE_OVERRATED = {
     "the components' columns have far more noise than the spares'": 2269,
     "wide items join after the passes": 2273,
     "most components are wrong": 2844,
+    "a whole component is missing beside crawlers": 9209,
 }
 
 
@@ -24,10 +25,12 @@ def test_items_that_a_column_of_years_drowns_are_not_rated_highly():
         assert ratings[-1] > 0.99 and 0 < np.quantile(ratings[:-1], 0.9) < 0.4
 
 
-def test_cheap_items_beside_dear_ones_are_rated_truly():
+@pytest.mark.parametrize("secret", [0, 7, 10])
+def test_cheap_items_beside_dear_ones_are_rated_truly(secret):
+    """These draws have had a component that a spare tops, and long lines that are all error."""
     for seed in range(3):
         sites = thirds(tables.prices(np.random.default_rng(seed), 10_000, 3000))
-        result = private(sites, 4)
+        result = private(sites, 4, secret=secret)
         rated = result.reliability > MIN_RELIABILITY + 0.01
         assert (result.reliability - cosines(sites, result))[rated].mean() < 0.15
 

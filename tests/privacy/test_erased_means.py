@@ -5,6 +5,7 @@ import pytest
 import scipy.sparse as sp
 
 from farspan.algorithm.privacy import absence
+from farspan.algorithm.privacy.histograms import Histogram
 from tests.privacy.test_departures import ITEMS, erased_club, recounted, rows_of
 from tests.privacy.test_figures import bounded, private
 from tests.privacy.test_price import generated
@@ -23,6 +24,13 @@ def rms(values):
     return np.sqrt(np.square(values).mean())
 
 
+@pytest.fixture
+def no_allowance(monkeypatch):
+    """`mean_noise` allows for no hidden rows over the cap, so the rest of it must be enough."""
+    monkeypatch.setattr(Histogram, "excess", lambda *_: 0.0)
+
+
+@pytest.mark.usefixtures("no_allowance")
 @pytest.mark.parametrize(("users", "width"), [(40, 30), (60, 6), (80, 3), (100, 30)])
 def test_the_stated_noise_covers_the_means_of_an_erased_clubs_items(users, width):
     counts, found = sp.vstack(sites := rows_of("loud", 0)).sum(axis=0), []
@@ -37,6 +45,7 @@ def test_the_stated_noise_covers_the_means_of_an_erased_clubs_items(users, width
     assert rms(found) < 1.2
 
 
+@pytest.mark.usefixtures("no_allowance")
 def test_clubs_that_few_other_items_resemble_are_mostly_gone_in_two_nights():
     """39 in 40 are. The others' traces must be within the stated error."""
     gone = 0

@@ -42,6 +42,7 @@ HIDDEN = {
     "the crawlers' direction is too faint for a look": 2452,
     "a spare holds half of a wide item": 2069,
     "the last component hardly tops the spares": 5118,
+    "noise has taken the places of nine components": 10037,
 }
 
 
@@ -52,20 +53,27 @@ def test_the_cost_covers_a_direction_that_the_components_residuals_hardly_show(r
 
 
 @pytest.mark.usefixtures("run")
-def test_the_nights_of_a_dear_job_remember_the_items_that_it_lacks():
+@pytest.mark.parametrize("seed", [1130, 1085], ids=["strong items", "copied rows"])
+def test_the_nights_of_a_dear_job_remember_what_it_lacks(seed):
     import fresh_jobs
 
-    (_, sites, k, how), chain = fresh_jobs.case(1130), Chain(30)
+    (_, sites, k, how), chain = fresh_jobs.case(seed), Chain(30)
     for _ in range(3):
         verdict = fresh_jobs.judge(chain, sites, k, **how)
         assert "understated" not in verdict.faults, verdict
 
 
-@pytest.mark.parametrize("seed", [701, 494])
+@pytest.mark.parametrize("seed", [701, 494, 2069])
 def test_items_whose_variance_lies_in_thirty_large_values_become_components(run, seed):
-    """The passes' caps hide them. Without them, these jobs miss 17% and 34%."""
+    """The passes' caps hide them. Without them, these jobs miss 10 to 34%."""
     verdict = run(seed)
     assert verdict.missed < 0.06 and "understated" not in verdict.faults, verdict
+
+
+@pytest.mark.parametrize("seed", [8050, 9018, 9020])
+def test_long_rows_that_do_no_harm_refuse_no_job(run, seed):
+    verdict = run(seed)
+    assert not verdict.refusal and not {"error", "understated"} & set(verdict.faults), verdict
 
 
 @pytest.mark.parametrize("seed", [222, 455, 555])

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import scipy.sparse as sp
 
+from farspan.algorithm.privacy.histograms import Histogram
 from farspan.report.exact import bounded
 from tests.algorithm import sweep, tables
 from tests.privacy.test_figures import private, thirds
@@ -55,8 +56,11 @@ def test_the_mean_of_heavy_tailed_amounts_is_within_its_noise(huge):
     assert abs(true - result.mean[-1]) < 2 * result.solution.quality.mean_noise < 0.5 * true
 
 
-def test_a_mean_that_lost_nothing_has_only_its_noise():
+def test_a_mean_that_lost_nothing_has_only_its_noise_and_room_for_a_few_rows(monkeypatch):
     x = tables.ones(np.random.default_rng(0), 30_000, 200, 12)
+    solution = private(thirds(x), 4).solution
+    assert solution.quality.mean_noise < 15 * solution.row_bound / solution.rows
+    monkeypatch.setattr(Histogram, "excess", lambda *_: 0.0)
     result = private(thirds(x), 4)
     error = np.sqrt(np.square(result.mean - x.mean(axis=0)).mean())
     assert result.solution.quality.mean_noise == pytest.approx(error, rel=0.3)

@@ -199,5 +199,9 @@ def regions_of_short_rows(secret=0):
 
 def test_flat_spectra_keep_every_promise_but_that_of_a_close_cost():
     """tests/known asks for that one."""
-    for found in [regions_of_short_rows(), *nights_on_a_flat_spectrum(4)]:
-        assert found.faults() in ([], ["overstated"])
+    assert regions_of_short_rows().faults() in ([], ["overstated"])
+
+
+def test_nights_on_a_flat_spectrum_take_no_noise_for_a_trend():
+    for night in nights_on_a_flat_spectrum(12):
+        assert not night.faults(), night

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from farspan.algorithm.privacy import wide
 from farspan.report.accuracy import exact_pca
 from farspan.report.exact import bounded
 from farspan.specs import MIN_RELIABILITY
@@ -52,6 +53,15 @@ def test_short_rows_are_rated_truly(name):
         for each in [*halves, *fifths]:
             excess = result.reliability[each].mean() - max(true[each].mean(), MIN_RELIABILITY)
             assert abs(excess) < (0.15 if name == "short rows" else 0.2)
+
+
+def test_noise_alone_hardly_ever_gets_single_items_of_even_rows_merged():
+    """A merge that is as noisy as that leaves a dozen items in place of thousands."""
+    entered = 0
+    for values in np.random.default_rng(0).standard_normal((2000, 32)):
+        suspects = wide.Suspects(wide.Frame([], [], np.eye(32), values), values - wide._SURE)
+        entered += suspects.may_enter(component=0.5, spare=0.4, is_even=True)
+    assert entered <= 2
 
 
 @pytest.mark.parametrize("seed", [82, 153, 157, 162])

@@ -5,6 +5,7 @@ from functools import cache
 import numpy as np
 import pytest
 import scipy.sparse as sp
+from msgspec import structs
 
 from farspan.report.accuracy import check
 from farspan.report.exact import bounded
@@ -57,14 +58,29 @@ def test_a_night_that_cannot_afford_to_hunt_prices_the_trend_until_one_can():
     assert np.square(private(sites, 16, night).components @ trend).sum() > 0.8
 
 
-def assert_no_dearer_without_spare(strength, secret=0):
-    sites, parent = with_a_trend(strength, [1])[0], calm()[1]
-    night = private(sites, 16, parent, allowance=NOTHING_SPARE, secret=secret)
+def test_a_night_without_spare_pays_nothing_if_there_is_no_trend():
+    sites, parent = with_a_trend(0, [1])[0], calm()[1]
+    night = private(sites, 16, parent, allowance=NOTHING_SPARE)
     assert night.solution.quality.privacy_cost < parent.solution.quality.privacy_cost + 0.005
 
 
-def test_a_night_without_spare_pays_nothing_if_there_is_no_trend():
-    assert_no_dearer_without_spare(0)
+def dear_parent():
+    """The calm one, as if it had reported a cost of 20%."""
+    solution = calm()[1].solution
+    quality = structs.replace(solution.quality, privacy_cost=0.2)
+    return calm()[1]._replace(solution=structs.replace(solution, quality=quality))
+
+
+def test_a_night_finds_a_trend_that_adds_little_to_a_high_cost():
+    sites, trend = with_a_trend(2)
+    assert np.square(private(sites, 16, dear_parent()).components @ trend).sum() > 0.8
+
+
+def test_a_night_drops_a_parents_overstated_cost_if_it_can_afford_to_check_it():
+    sites = calm()[0]
+    night, poor = (private(sites, 16, dear_parent(), allowance=a) for a in (None, NOTHING_SPARE))
+    assert night.solution.quality.privacy_cost < 0.01 and excess(sites, night) <= 0
+    assert poor.solution.quality.privacy_cost > 0.19
 
 
 def test_a_night_keeps_its_bound_when_new_users_bring_new_items():

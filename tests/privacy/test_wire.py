@@ -23,10 +23,10 @@ def message(payload):
     return Message(Address("masked", 0, 0, "a"), payload)
 
 
-@pytest.mark.parametrize("sites", [2, 3, 6, 20])
-@pytest.mark.parametrize("rough", [False, True], ids=["fine", "rough"])
+@pytest.mark.parametrize("sites", [2, 3, 4, 6, 20])
+@pytest.mark.parametrize("steps", ["fine", "coarse", "rough"])
 @pytest.mark.parametrize("masked", [False, True], ids=["bare", "masked"])
-def test_a_total_has_the_variance_that_it_states(sites, rough, masked):
+def test_a_total_has_the_variance_that_it_states(sites, steps, masked):
     outlet = SimpleNamespace(rows=1, private_sites=sites, site=SimpleNamespace(sites=range(sites)))
     sums = Sum(None, WIDTH, lambda _: np.ones((LINES, 1)), 1, 1)
     rng = np.random.default_rng(0)
@@ -35,7 +35,8 @@ def test_a_total_has_the_variance_that_it_states(sites, rough, masked):
     async def spans(_):
         return lambda: own_sum * sites
 
-    route = Route(None, Block(WIDTH, spans), Block(WIDTH, None), coarse=True, rough=rough)
+    how = {"coarse": steps != "fine", "rough": steps == "rough"}
+    route = Route(None, Block(WIDTH, spans), Block(WIDTH, None), **how)
     wires = [_Wire(outlet, sums, 1, route, masked and own) for own in masks_of(range(sites))]
     bits = asyncio.run(wires[0].bits(0))
     sent = [message(own.encode(0, rng.normal(own_sum), bits)) for own in wires]

@@ -31,10 +31,15 @@ class Outcome(NamedTuple):
     reported: float
     residuals: np.ndarray  # reported over true, of those that are reported
     exposure: float
+    unseen: float
+
+    @property
+    def bound(self):
+        return SolverSettings().loss + 1.25 * self.reported + 1e-3
 
     def faults(self):
         promises = {
-            "understated": self.true <= SolverSettings().loss + 1.25 * self.reported + 1e-3,
+            "understated": self.true <= self.bound,
             "overstated": self.reported <= 2 * self.true + 1e-3,
             "residuals": (abs(self.residuals - 1) <= 0.2).all(),
             "refused": self.true >= MAX_PRIVACY_COST / 2 or self.reported <= MAX_PRIVACY_COST,
@@ -59,17 +64,18 @@ def outcome(name, sites, result):
     residuals = np.linalg.norm(product - w * along, axis=0) / along
     ratios = quality.residuals / residuals[: len(quality.residuals)]
     true = 1 - along.sum() / top(c, w.shape[1]).sum()
-    return Outcome(name, true, quality.privacy_cost, ratios, quality.exposure)
+    return Outcome(name, true, quality.privacy_cost, ratios, quality.exposure, quality.unseen_cost)
 
 
-def chain(seed, nights=NIGHTS, allowance=None):
-    rng = np.random.default_rng(seed)
+def chain(seed, nights=NIGHTS, allowance=None, secret=None, boost=1):
+    """The seed gives the rows, and by default the secret. `boost` is a factor on the trend."""
+    rng, secret = np.random.default_rng(seed), seed if secret is None else secret
     rows, columns = int(rng.choice([40_000, 80_000, 160_000])), int(rng.choice([500, 1000, 2000]))
     k, length = int(rng.choice([4, 8, 16, 32])), int(rng.choice([15, 30]))
     popularity, values = rng.choice(["zipf", "equal"]), rng.choice(["binary", "counts"])
     fields = {"values": values, "seed": seed, "tastes": int(rng.choice([20, 40, 100]))}
     recipe = Recipe(2 * rows, columns, length, popularity, sites=int(rng.choice([3, 6])), **fields)
-    trend, strength = TRENDS[seed % len(TRENDS)], rng.uniform(1.1, 2.5)
+    trend, strength = TRENDS[seed % len(TRENDS)], boost * rng.uniform(1.1, 2.5)
     items = int(rng.integers(2 * length, 5 * length) if "long" in trend else length // 2)
     first = columns if rng.random() < 0.5 else columns - items  # new items, or rare old ones
     pools = [matrix(recipe, site) for site in range(recipe.sites)]
@@ -99,7 +105,7 @@ def chain(seed, nights=NIGHTS, allowance=None):
     for night, level in enumerate(levels):
         sites = list(night_rows(night, min(level * even, 0.3)))
         how = {"parent": result, "warm": True, "allowance": allowance} if night else {}
-        result = fit(sites, k, settings, policy="private", secret=seed, **how)
+        result = fit(sites, k, settings, policy="private", secret=secret, **how)
         yield outcome(f"{name} at {level:.2f}, night {night}", sites, result)
 
 

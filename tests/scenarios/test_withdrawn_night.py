@@ -14,7 +14,7 @@ def test_an_export_without_files_takes_the_place_of_the_first(tmp_path):
         (night := tmp_path / "monday").mkdir()
         (night / "_SUCCESS").touch()
         (night / "0.csv").write_text("user,item\nbot,1\n")
-        assert "saved 1 rows" in nights.run("amsterdam", SCRIPT, "plain", tmp_path, "monday")
+        assert "saved 1 row " in nights.run("amsterdam", SCRIPT, "plain", tmp_path, "monday")
         (night / "0.csv").unlink()
         assert "takes the place" in nights.run("amsterdam", SCRIPT, "plain", tmp_path, "monday")
 
@@ -44,7 +44,7 @@ def test_nights_whose_files_share_a_day_both_count(tmp_path):
             (tmp_path / night / "0.csv").write_text(lines)
             columns = "--user-column", "who", "--item-column", "what", "--day-column", "at"
             said = nights.farspan("amsterdam", "nightly", "d", tmp_path, night, *columns)
-            assert f"d, {ago(2)}: added to 1 rows" in said and "left out 1 lines" in said
+            assert f"d, {ago(2)}: added to 1 row " in said and "left out 1 lines" in said
         with Client(nights.environment("amsterdam")["FARSPAN_PROFILE"]) as client:
             assert [(load.op, load.day) for load in client.rows.loads("d") if load.rows] == [
                 ("add", ago(days)) for days in (2, 1, 2, 1)

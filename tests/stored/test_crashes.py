@@ -16,7 +16,8 @@ from tests.support.waiting import until
 # They recorded neither erased keys nor a load's lines. So their erasures are to be repeated after
 # an upgrade, and their unfinished loads to be corrected.
 FIRST = ("fb59941", "040411f")
-STAGING = ("8391cb7", "a34d072")  # their unfinished loads have saved nothing, and so just go on
+# Their unfinished loads have saved nothing, and so just go on.
+STAGING = ("8391cb7", "a34d072", "f1e2299")
 
 
 @pytest.mark.parametrize("years", [-5, 20])

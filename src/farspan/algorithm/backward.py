@@ -1,8 +1,8 @@
-"""One node's part of X'Z: the integer sums of its strips over the shards of its group.
+"""One node's part of X'Z: the integer sums for its strips, over the shards of its group.
 
-If it has the entries and the scores in memory, it sums each strip when that is asked for.
-Otherwise it *sweeps*: it holds the sums of some adjacent strips, and streams those strips of all
-shards past them. Integers add up in any order, so every way gives the same bits.
+If the entries and scores are in memory, the node sums each strip on demand. Otherwise it makes
+*sweeps*: it holds the sums of a few adjacent strips, and streams those strips of all shards from
+disk. Integers can be added in any order, so both ways give identical results.
 """
 
 import hashlib

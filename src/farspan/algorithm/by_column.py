@@ -1,7 +1,7 @@
-"""Gets a node its strips of its group's shards, in the form that X'Z takes.
+"""Supplies a node with its columns of its group's shards, in the layout that X'Z needs.
 
-If it has all strips of its own crowded shards, their one copy serves. Any others are fetched from
-their holders, and cached.
+A node that multiplies all columns of its own crowded shards uses their one copy. Any other shards
+are fetched from the nodes that hold them, and cached.
 """
 
 import hashlib

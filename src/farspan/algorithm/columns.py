@@ -1,4 +1,4 @@
-"""What every node knows about all columns, and the scales that follow from that."""
+"""The statistics of all columns, which every node holds, and the scales derived from them."""
 
 from collections.abc import Callable, Sequence
 from functools import wraps

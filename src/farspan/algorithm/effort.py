@@ -1,8 +1,8 @@
-"""Which directions take the next step, and how finely it is rounded.
+"""Chooses which directions the next round updates, and how finely its messages are rounded.
 
-Finer rounding buys about as much for each bit as a further round does. So a large job rounds just
-finely enough to end in the fewest rounds, and its last round steps only the directions that it
-needs. journal/rounds-and-bits.md has the measurements.
+For each bit sent, finer rounding gains about as much accuracy as a further round. A large job
+therefore rounds just finely enough to finish in the fewest rounds, and its last round updates only
+the directions that still need it. journal/rounds-and-bits.md has the measurements.
 """
 
 from collections.abc import Sequence

@@ -1,7 +1,7 @@
-"""The scores X S of a node's shards, a range of columns at a time, as the strips of S arrive.
+"""Computes the scores X S of a node's shards, a range of columns at a time, as strips of S arrive.
 
-So S is never whole in memory, and multiplying overlaps the links. No bit depends on the ranges.
-Of a crowded shard on disk, each range reads only its own columns.
+S therefore need not be in memory all at once, and multiplying overlaps the transfer. The result
+does not depend on the ranges. If a crowded shard is on disk, each range reads only its own columns.
 """
 
 from collections.abc import Awaitable, Callable

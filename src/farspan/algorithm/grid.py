@@ -1,12 +1,12 @@
-"""Which node multiplies which rows by which columns in X'Z. No choice here can change a job's bits.
+"""Plans which node multiplies which rows and columns in X'Z. The plan cannot change the result.
 
-X S costs no traffic where a node holds whole rows, and X'Z none where it holds whole columns. So
-shards stay by row at their holders, and their copies by column go on a grid: the nodes form groups,
-and each member takes some strips of all of its group's shards. Larger groups send fewer partial
-sums, but more scores, and their entries must move once. A group of one needs no second copy of
-crowded shards.
+X S needs no traffic if a node holds whole rows, and X'Z needs none if it holds whole columns. So
+each shard stays on one node by row, and its copy by column is spread over a grid: the nodes form
+groups, and each member takes some strips of all of its group's shards. Larger groups send fewer
+partial sums but more scores, and their entries must move once. A group of one node needs no second
+copy of crowded shards.
 
-All nodes must make the same plan, so it takes integers and basic arithmetic only.
+All nodes must arrive at the same plan, so it uses only integers and basic arithmetic.
 """
 
 from collections import Counter

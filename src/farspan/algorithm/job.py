@@ -1,4 +1,4 @@
-"""What a site is asked to compute, and what it lends the algorithm for that."""
+"""The algorithm's inputs: the job to compute, and the interface to a site's rows and versions."""
 
 from dataclasses import dataclass
 from functools import cached_property

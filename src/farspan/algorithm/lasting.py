@@ -1,7 +1,7 @@
-"""A shard's raw tiles, and the copy of them that a node may keep from job to job.
+"""A shard's unweighted tiles, and the cache of them that a node may keep from job to job.
 
-That copy is only a cache. A patch gives the very tiles that laying out would, so no bit depends on
-what a node has kept.
+Patching cached tiles gives exactly the tiles that building them afresh would, so no result depends
+on what a node has cached.
 """
 
 from collections.abc import Awaitable, Callable
@@ -10,12 +10,14 @@ from typing import NamedTuple, Protocol
 import numpy as np
 
 from farspan.algorithm.job import Shard
-from farspan.algorithm.layout import Layout
+from farspan.algorithm.layout import BUILD_BYTES_PER_ENTRY, Layout
 from farspan.arrays import Array
 from farspan.dataflow.site import Arrays
 from farspan.kernels import products
 from farspan.kernels.lengths import peaks
 
+_BUILD_BYTES_OF_ONES = 6  # an index and its tile; see journal/shard-memory.md
+_BUILD_BYTES_OF_COUNTS = 9
 _USUAL_RANGE = 2.0**20  # either way from 1, in which float32 has room for values and their factors
 
 
@@ -24,7 +26,7 @@ class Raw(NamedTuple):
 
     tiles: Arrays
     entries: int
-    float_bytes: int = 0  # that each value took as it was read, unless it was an integer
+    build_bytes: int = 0  # of memory, that each entry took if it was read from the stored rows
     doubles: bool = False  # whether it may have values that float32 does not hold
     extreme: bool = False  # whether any row's largest value is far from 1
 
@@ -33,11 +35,12 @@ class Raw(NamedTuple):
         """From its rows."""
         _, indptr, indices, values = rows
         tiles = products.lay_out(indptr, indices, values, layout.columns, layout.strip_width)
-        float_bytes = values.strides[0] if values.dtype.kind == "f" else 0
+        build_bytes = BUILD_BYTES_PER_ENTRY if values.dtype.kind == "f" else _BUILD_BYTES_OF_COUNTS
+        build_bytes = build_bytes if values.strides[0] else _BUILD_BYTES_OF_ONES
         if values.dtype.kind != "f" or products.is_counts(tiles):
-            return Raw(tiles, len(indices), float_bytes)
+            return Raw(tiles, len(indices), build_bytes)
         extreme = _is_extreme(indptr, values)
-        return Raw(tiles, len(indices), float_bytes, values.dtype == np.float64, extreme)
+        return Raw(tiles, len(indices), build_bytes, values.dtype == np.float64, extreme)
 
 
 def _is_extreme(indptr: Array, values: Array) -> bool:

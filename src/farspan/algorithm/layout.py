@@ -1,4 +1,4 @@
-"""How a job is divided. Everything here follows from the snapshot and the settings alone."""
+"""How a job is divided into shards, strips and blocks, from its snapshot and settings alone."""
 
 from dataclasses import dataclass, replace
 from enum import IntEnum

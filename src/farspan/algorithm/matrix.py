@@ -8,20 +8,22 @@ products apply those to their dense sides.
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from functools import cache, cached_property, partial
+from typing import TypeVar
 
 import numpy as np
 
 from farspan.algorithm.layout import Layout
 from farspan.arrays import Array
 from farspan.dataflow.parts import Parts
-from farspan.dataflow.site import Arrays, Site, Stored, Take, nothing, whole
+from farspan.dataflow.site import Arrays, Site, Stored, Take, bytes_of, nothing, whole
 from farspan.kernels import products
 from farspan.kernels.logs import log1p
 from farspan.kernels.tally import add_sizes
 
 _PIECE_ENTRIES = 2**19  # with fewer, threads would wait for the interpreter
+_MOST_PIECE_BYTES = 2**25  # about, of the popular items' piece
 
-_LIGHTER_AS_TILES = 8
+T = TypeVar("T")
 
 Entries = tuple[Array, Array, Array]
 """The indptr, indices and values of CSR rows."""
@@ -54,10 +56,14 @@ class Matrix:
     row_factors: Parts | None = None  # r, by shard: one array of positive float64 numbers
     item_factors: Array | None = None  # c
 
-    @property
-    def walk_bytes(self) -> int:
-        """The memory for going through a shard's `pieces`. Counts are never decoded whole."""
-        return self.task_bytes // (_LIGHTER_AS_TILES if self.counts else 1)
+    async def walk(self, tiles: Parts, shard: int, work: Callable[[Arrays], T]) -> T:
+        """Run `work` on a shard of V or f(V), with memory for going through its `pieces`."""
+        site, size_bytes = self.site, self.task_bytes
+        if (stored := site.peek(tiles.name, shard)) and products.is_crowded(stored):
+            size_bytes = min(bytes_of(stored), _MOST_PIECE_BYTES)
+            size_bytes += site.disk_bytes(tiles.name, shard)
+        async with site.claim(("walk", tiles.name), size_bytes):
+            return await site.compute(work, await tiles(shard))
 
     def mapped(self, name: str, f: Map) -> "Matrix":
         """With a further step of f."""
@@ -132,7 +138,7 @@ class Matrix:
         """
         items = np.empty(0, np.float32) if self.item_factors is None else self.item_factors
 
-        def measure(raw: Arrays, factors: Array | None) -> Arrays:
+        def measure(factors: Array | None, raw: Arrays) -> Arrays:
             squares, peaks = np.zeros((2, rows := products.rows_of(raw)))
             entries, r = np.zeros(rows, np.int64), 1.0 if factors is None else factors
             for piece in self.pieces(raw):
@@ -141,9 +147,9 @@ class Matrix:
             return [np.sqrt(squares) * r, peaks * r, entries]
 
         async def of_shard(shard: int) -> Arrays:
-            return await self.site.compute(measure, await self.raw(shard), await self.r(shard))
+            return await self.walk(self.raw, shard, partial(measure, await self.r(shard)))
 
-        return self._parts("sizes", of_shard, self.walk_bytes)
+        return self._parts("sizes", of_shard, 0)
 
     async def r(self, shard: int) -> Array | None:
         """A shard's row factors, if there are any."""

@@ -1,4 +1,4 @@
-"""Narrow data needs no rounds: the sites add up their exact scatter matrices."""
+"""Solves data with few columns without rounds: the sites add up their exact scatter matrices."""
 
 from functools import partial
 

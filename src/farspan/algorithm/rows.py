@@ -12,7 +12,7 @@ from farspan.algorithm.columns import Columns
 from farspan.algorithm.forward import Forward
 from farspan.algorithm.grid import Grid, Shape, plan
 from farspan.algorithm.job import Job
-from farspan.algorithm.layout import shard_count
+from farspan.algorithm.layout import Layout, shard_count
 from farspan.algorithm.matrix import Matrix
 from farspan.algorithm.rounding import Precision
 from farspan.algorithm.transposed import Transposed
@@ -316,12 +316,12 @@ class Rows:
         async def steps() -> Callable[[int], Array]:
             return lambda s: units(s) / self.scale / (1 if c is None else c[layout.span(s)])
 
-        def add_up(strip: int, parts: list[Arrays]) -> Array:
-            whole = _added(parts, np.zeros((layout.items(strip), planes * width), np.int64))
+        def joined(sums: Deferred) -> Array:
+            whole = sums()
             return whole if planes == 1 else whole[:, :width] + (whole[:, width:] << 8)
 
         async def part(strip: int) -> Deferred:
-            return partial(add_up, strip, await gather(strip))
+            return partial(joined, await gather(strip))
 
         def drop() -> None:
             forget()
@@ -329,7 +329,8 @@ class Rows:
 
         operands = Parts(site, f"operands of {name}", self.shard_holders, of_shard)
         run = max(1, _VALUES_PER_CALL // (layout.strip_width * width))
-        gather, forget = self._transposed.sums(name, operands, unpacked, steps, run, exact=True)
+        add = partial(_added, layout, planes * width, np.int64)
+        gather, forget = self._transposed.sums(name, operands, unpacked, steps, run, add, True)
         return Block(width, part, drop)
 
     def _integer_loadings(
@@ -359,16 +360,10 @@ class Rows:
             forget()
             operands.drop()
 
-        def add_up(strip: int, parts: list[Arrays]) -> Array:
-            whole = np.zeros((self.layout.items(strip), z.width), _integer_type(dtype))
-            return _added(parts, whole)
-
-        async def part(strip: int) -> Deferred:
-            return partial(add_up, strip, await gather(strip))
-
         operands = Parts(site, f"operands of {name}", self.shard_holders, round_scores)
         run = max(1, _VALUES_PER_CALL // (self.layout.strip_width * z.width))
-        gather, forget = self._transposed.sums(name, operands, unpacked, steps, run)
+        add = partial(_added, self.layout, z.width, _integer_type(dtype))
+        part, forget = self._transposed.sums(name, operands, unpacked, steps, run, add)
         return Product(Block(z.width, part), Block(z.width, rounded, drop)), records
 
 
@@ -381,7 +376,10 @@ def _summing(job: Job, columns: Columns) -> products.Summing:
     return products.Summing.ROUNDED if crowded else products.Summing.IN_ORDER
 
 
-def _added(parts: list[Arrays], total: Array) -> Array:
+def _added(
+    layout: Layout, width: int, dtype: Any, strip: int, parts: list[Arrays], total: Array | None
+) -> Array:
+    total = np.zeros((layout.items(strip), width), dtype) if total is None else total
     for part in parts:
         products.add_loadings(total, part)
     return total

@@ -1,4 +1,4 @@
-"""The share of the rows that the local SVDs take, and the strongest direction that it may lack.
+"""Chooses the sample of rows for the local SVDs, and bounds the strongest direction it may miss.
 
 journal/few-products.md has the trials behind the constants.
 """

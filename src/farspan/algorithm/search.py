@@ -1,4 +1,4 @@
-"""How hard the scouts have looked for a direction that the start was blind to."""
+"""Measures how thoroughly the rounds have searched for a component that the start lacked."""
 
 from typing import NamedTuple
 

@@ -26,8 +26,6 @@ from farspan.kernels.rows import rewrite
 from farspan.weighting import check_values, divisors
 
 PLAIN_OCTAVES = 30  # values whose scale is within this many of 1 are multiplied as they are
-# How many more shards fit into memory at once, as no other kind of task claims its half meanwhile.
-_LIGHTER_WITHOUT_FLOATS, _LIGHTER_PATCHED = 6, 12
 
 
 class _Shards(NamedTuple):
@@ -98,7 +96,7 @@ class Snapshot:
 
     def _shards(self, count: int) -> _Shards:
         site, lasting, name = self._site, self._lasting, f"tiles of {count} shards"
-        task_bytes = self._task_bytes(count)
+        task_bytes = read_bytes = self._task_bytes(count)
 
         async def read(shard: int) -> Raw:
             if not lasting:
@@ -116,21 +114,23 @@ class Snapshot:
             return (await read(shard)).tiles
 
         async def make_facts(shard: int) -> Arrays:
-            if (raw := await read(shard)).entries and not raw.float_bytes:
-                facts.lower_task_bytes(task_bytes // _LIGHTER_WITHOUT_FLOATS)
-            return await keep(shard, raw)
+            nonlocal read_bytes
+            async with site.claim("reading", read_bytes):
+                if (raw := await read(shard)).entries and raw.build_bytes:
+                    read_bytes = task_bytes * raw.build_bytes // BUILD_BYTES_PER_ENTRY
+                return await keep(shard, raw)
 
         async def patch(shard: int) -> None:
             if lasting and (raw := await lasting.patched(name, shard, count)):
                 await facts.put(shard, await keep(shard, raw))
 
         async def own_facts() -> Arrays:
-            await site.each(facts.missing(), patch, site.fitting(task_bytes // _LIGHTER_PATCHED))
+            await site.each(facts.missing(), patch)
             return [own for (own,) in await facts.local()]
 
         holders = at_home(site.place(range(count)), site.members)
         tiles = Parts(site, name, holders, make_tiles, task_bytes, bulk=True)
-        facts = Parts(site, f"facts of {name}", holders, make_facts, task_bytes)
+        facts = Parts(site, f"facts of {name}", holders, make_facts)
         return _Shards(tiles, own_facts)
 
     async def _laid_out(self, rows: Shard) -> Raw:

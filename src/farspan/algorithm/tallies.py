@@ -1,7 +1,7 @@
-"""A site's own tally of each band of columns, which is the same wherever its shards are.
+"""Sums each column's moments over one site, with the same result wherever its shards are.
 
-Shards of counts are summed straight from their tiles, in integers, so a node keeps nothing for
-each. Of any other shard it keeps a `moments.shard_part`, and those are added in the shards' order.
+Shards of counts are summed straight from their tiles, in integers, so a node keeps nothing for each
+shard. For any other shard it keeps a `moments.shard_part`, and those are added in shard order.
 """
 
 import math

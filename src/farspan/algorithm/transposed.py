@@ -9,7 +9,8 @@ import numpy as np
 from farspan.algorithm.backward import Backward, Cell, Share, Steps
 from farspan.algorithm.by_column import ByColumn
 from farspan.algorithm.grid import Grid
-from farspan.dataflow.parts import Parts, in_runs
+from farspan.dataflow.blocks import Deferred
+from farspan.dataflow.parts import Add, Parts, in_runs
 from farspan.dataflow.site import Arrays, Site, nothing
 from farspan.kernels.products import Narrow
 
@@ -36,9 +37,10 @@ class Transposed:
         unpacked: Callable[[Arrays], Narrow],
         steps: Steps,
         run: int,
+        add: Add,
         exact: bool = False,
-    ) -> tuple[Callable[[int], Awaitable[list[Arrays]]], Callable[[], None]]:
-        """A function for a strip's holder that gives each group's `products.loadings`.
+    ) -> tuple[Callable[[int], Awaitable[Deferred]], Callable[[], None]]:
+        """A function for a strip's holder that adds up the groups' `products.loadings`.
 
         Also one that frees what that keeps. `steps` gives each strip's rounding, and a call
         takes up to `run` strips. If `z` has only the first shards, so have the sums.
@@ -48,7 +50,7 @@ class Transposed:
         nodes = [tuple(node for node in own if grid.shards[node][0] < count) for own in grid.nodes]
         loads = grid.loads * (len(shards) / len(self._by_column.tiles.holders))
         own = Backward(self.site, name, Share(shards, self.cells, loads), z, unpacked, steps, exact)
-        return in_runs(self.site, name, self._holders, nodes, run, own.of), own.drop
+        return in_runs(self.site, name, self._holders, nodes, run, own.of, add), own.drop
 
     async def cells(self) -> list[Cell]:
         """This node's, once their tiles are here."""

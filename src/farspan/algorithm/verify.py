@@ -1,8 +1,8 @@
-"""The last check of every job, on the components as they will be published.
+"""The final check of every job, made on the components exactly as they will be published.
 
-The rounds know their directions only through Gram matrices of a basis, whose errors a mix can
-magnify. Nothing here rests on those. It measures the strips and the scores themselves, and makes a
-product with the rows only for scores that the rounds do not have.
+The rounds know their directions only through the basis's Gram matrices, whose errors can grow in a
+linear combination. This check does not use those matrices. It measures the components and their
+scores directly, and multiplies by the rows only if the rounds cannot supply the scores.
 """
 
 import dataclasses

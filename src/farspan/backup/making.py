@@ -130,8 +130,8 @@ class Making:
         sweeper = self._site.services.rows.sweeper
         await self._host.log.until(lambda: sweeper.erased_index() > snapshot.entry.index)
         raise NotReady(
-            "the backup was cancelled, because an erasure fell due and the files that it was "
-            "copying must leave the disks; run it again"
+            "the backup was cancelled, because an erasure must remove rows from the files that it "
+            "was copying; run it again"
         )
 
     async def _upload(self, snapshot: Snapshot) -> Body:

@@ -17,6 +17,7 @@ from farspan.errors import BadInput
 from farspan.specs import Name
 
 PROTOCOL = "farspan-border/6"
+OTHER_PROTOCOL = "this border speaks"  # begins a refusal, which other releases recognise by it
 
 HEADER = struct.Struct("<BHHH")  # flags, number, bytes of the head, bytes of the whole body
 NUMBERS = 2**16  # frames are counted in each direction, modulo this

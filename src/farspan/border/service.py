@@ -18,7 +18,7 @@ from farspan.border.api import RESERVE_BYTES, LinkState, Purpose, ends_of_hop
 from farspan.border.audit import add_audit_routes
 from farspan.border.channel import Channel
 from farspan.border.exchange import Exchange
-from farspan.border.frames import PROTOCOL, decode
+from farspan.border.frames import OTHER_PROTOCOL, PROTOCOL, decode
 from farspan.border.frames import Request as RequestPacket
 from farspan.border.gateway import Gateway, Origin
 from farspan.border.handshake import (
@@ -252,7 +252,7 @@ class Border:
     async def _admit(self, request: web.Request) -> web.StreamResponse:
         """Take the connection over from HTTP, or name the node that would."""
         if (asked := request.headers.get("Upgrade", "")) != PROTOCOL:
-            raise BadInput(f"this border speaks {PROTOCOL}, not {asked[:64]!r}")
+            raise BadInput(f"{OTHER_PROTOCOL} {PROTOCOL}, not {asked[:64]!r}")
         origin, transport = self._origin(request), request.transport
         if transport is None:
             raise Unavailable("the connection closed")

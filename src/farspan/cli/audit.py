@@ -17,7 +17,7 @@ EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 MICROSECOND = timedelta(microseconds=1)
 
 app = typer.Typer()
-audit = typer.Typer(help="Export and total the ledger of all that crossed the border.")
+audit = typer.Typer(help="Show what this site has sent to and received from others.")
 app.add_typer(audit, name="audit", no_args_is_help=True)
 
 JobOption = Annotated[str | None, typer.Option(help="Only this job.")]
@@ -33,7 +33,7 @@ def export(
     as_json: JsonOption = False,
     profile: ProfileOption = None,
 ) -> None:
-    """Print every crossing as CSV, or with --json as one object a line."""
+    """Print the audit ledger as CSV. With --json, print one object per line."""
     crossings = _crossings(profile, job, since, until)
     if as_json:
         for line in crossings:
@@ -54,7 +54,7 @@ def total(
     as_json: JsonOption = False,
     profile: ProfileOption = None,
 ) -> None:
-    """Sum the crossings by job, other site, kind and direction."""
+    """Sum the audit ledger by job, site, kind and direction."""
     sums = totals(_crossings(profile, job, since, until))
     header = ["job", "submitter", "peer", "kind", "direction", "crossings", "bytes"]
     rows: list[list[object]] = [[getattr(s, field) or "-" for field in header] for s in sums]
@@ -73,7 +73,7 @@ def tap(
 
 @audit.command()
 def payload(sha256: str, profile: ProfileOption = None) -> None:
-    """Write to standard output the bytes behind a line of the ledger, if the tap kept them."""
+    """Write a payload that the tap kept to standard output. SHA256 is from the audit ledger."""
     sys.stdout.buffer.write(AuditClient(connect(profile)).payload(sha256))
 
 

@@ -22,7 +22,7 @@ from farspan.client.backups import BackupsClient, OnProgress
 from farspan.config import load_node
 from farspan.errors import BadInput
 from farspan.jobs.api import iso_time
-from farspan.units import describe_bytes
+from farspan.units import describe_bytes, describe_count
 
 app = Typer()
 
@@ -39,7 +39,7 @@ Then run `farspan site resume --reloaded`, or `--accept-loss` to go on without t
 def backup(
     url: Url,
     keep_days: Annotated[
-        float | None, Option(min=0, help="Then prune older backups, which keep erased rows.")
+        float | None, Option(min=0, help="Delete backups older than this. Default: keep all.")
     ] = None,
     verify: Annotated[
         bool, Option("--verify", help="Read back what is stored, and replace damaged files.")
@@ -47,7 +47,7 @@ def backup(
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Store this site's data, encrypted, while it runs. Only new files are uploaded."""
+    """Make an encrypted backup of this running site. Only new files are uploaded."""
     with Steps(quiet=as_json) as steps:
         client = BackupsClient(connect(profile))
         report = client.back_up(url, keep_days=keep_days, verify=verify, on_progress=_shown(steps))
@@ -76,10 +76,10 @@ def restore(
         str | None, Option("--backup", help="One that `site backups` lists. Default: the newest.")
     ] = None,
     key: Annotated[
-        Path | None, Option(help="The authority's key, if the nodes' keys are not the old ones.")
+        Path | None, Option(help="The authority's key file, if the nodes' keys have changed.")
     ] = None,
     in_place: Annotated[
-        bool, Option("--in-place", help="The nodes have started from snapshots of their folders.")
+        bool, Option("--in-place", help="Declare that the nodes were restored from snapshots.")
     ] = False,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
@@ -103,7 +103,10 @@ def restore(
 
 @node_app.command()
 def adopt(config: ConfigArgument, site: str, node: str) -> None:
-    """Declare that a stopped node's data folder was moved whole, so that this is no restore."""
+    """Declare that a stopped node's data folder was moved.
+
+    Otherwise the site may mistake the copy for a restore from an old snapshot.
+    """
     from farspan.jobs import restores
     from farspan.node import folder
     from farspan.sitelog.store import log_path
@@ -121,7 +124,7 @@ def _next_steps(datasets: dict[str, Reached]) -> list[str]:
     lines = []
     for name, (loads, batch, bar) in ((name, astuple(each)) for name, each in datasets.items()):
         last = f", ending with {', '.join(loads[-SHOWN_LOADS:])}" if loads else ""
-        lines.append(f"dataset {name} has {len(loads)} loads{last}")
+        lines.append(f"dataset {name} has {describe_count(len(loads), 'load')}{last}")
         lines += [f"  its last batch from a program is {batch}"] * bool(batch)
         lines += [f"  its last erasure or readmission is {bar}"] * bool(bar)
     return [*lines, NEXT_STEPS]
@@ -149,4 +152,4 @@ def _row(backup: Backup) -> list[object]:
 
 
 def _amount(files: int, size_bytes: int) -> str:
-    return f"{describe_bytes(size_bytes)} in {files} files"
+    return f"{describe_bytes(size_bytes)} in {describe_count(files, 'file')}"

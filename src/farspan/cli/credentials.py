@@ -23,7 +23,7 @@ app = typer.Typer()
 credentials_app = typer.Typer(help="Issue, renew and revoke certificates.", no_args_is_help=True)
 app.add_typer(credentials_app, name="credentials")
 
-DaysOption = Annotated[float, typer.Option(help="How long the certificate is valid.")]
+DaysOption = Annotated[float, typer.Option(help="For how many days the certificate is valid.")]
 OutOption = Annotated[Path, typer.Option(help="The file to write. It holds a private key.")]
 
 
@@ -50,7 +50,7 @@ def renew(
     days: DaysOption = CERTIFICATE_DAYS,
     as_json: JsonOption = False,
 ) -> None:
-    """Write new keys for nodes. A running node takes its file up within five seconds."""
+    """Write new keys for nodes. A running node rereads its file within five seconds."""
     authority = _authority(config, site)
     paths = [authority.issue_node(name, days) for name in ([node] if node else authority.nodes)]
     _show_holders([authority.holder(path) for path in paths], as_json)
@@ -58,13 +58,13 @@ def renew(
 
 @credentials_app.command("list")
 def list_issued(config: ConfigArgument, site: str, as_json: JsonOption = False) -> None:
-    """Show every certificate that the site's authority has issued."""
+    """List the certificates that the site has issued."""
     _show_holders(_authority(config, site).issued(), as_json)
 
 
 @credentials_app.command("whoami")
 def whoami(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
-    """Show who the site takes you for."""
+    """Show your profile's name, roles and expiry."""
     _show_holders([connect(profile).call("GET", url("whoami"), Caller)], as_json)
 
 
@@ -76,7 +76,7 @@ def revoke(
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Refuse a certificate at your site from now on, on open connections too."""
+    """Refuse a certificate at your site. That includes its open connections."""
     connection = connect(profile)
     serial = serial.lower().replace(":", "").lstrip("0")
     if len(serial) < MIN_SERIAL_DIGITS:  # it would revoke nothing, and seem to have worked
@@ -103,7 +103,7 @@ def rotate_authority(config: ConfigArgument, site: str) -> None:
 
 @credentials_app.command("retire-authority")
 def retire_authority(config: ConfigArgument, site: str) -> None:
-    """Stop trusting whatever the authority's older keys signed."""
+    """Stop trusting the authority's older keys."""
     authority = _authority(config, site)
     authority.retire()
     note(f"Send {authority.ca_file} to every node of every site.")
@@ -115,7 +115,7 @@ def browser(
     out: OutOption,
     password: Annotated[str, typer.Option(prompt=True, hide_input=True)],
 ) -> None:
-    """Convert a profile to a .p12 file, with which a browser can open the status page."""
+    """Convert a profile to a .p12 file. A browser needs that to open the status page."""
     from farspan.transport.authority import browser_bundle
 
     if not password:

@@ -14,7 +14,9 @@ from farspan.node.api import Health, MemberStatus
 from farspan.node.launch import become_node
 
 app = typer.Typer()
-site_app = typer.Typer(help="Set a site up, or restart it.", no_args_is_help=True)
+site_app = typer.Typer(
+    help="Set up, restart, back up, restore, add and retire sites.", no_args_is_help=True
+)
 node_app = typer.Typer(help="Check, run, add, drain and remove nodes.", no_args_is_help=True)
 app.add_typer(site_app, name="site")
 app.add_typer(node_app, name="node")
@@ -54,7 +56,7 @@ WantedBy=multi-user.target"""
 
 @site_app.command("init")
 def init(config: ConfigArgument, site: str, as_json: JsonOption = False) -> None:
-    """Make the site's authority, and a key for each node that has none."""
+    """Make the site's certificate authority and node keys. Existing keys are kept."""
     from farspan.transport.authority import Authority, fingerprints
 
     authority = Authority.of(config, site)
@@ -72,10 +74,11 @@ def init(config: ConfigArgument, site: str, as_json: JsonOption = False) -> None
 def restart_site(
     profile: ProfileOption = None, timeout_s: TimeoutOption = 300, as_json: JsonOption = False
 ) -> None:
-    """Restart the nodes, so that they take up a new release or configuration.
+    """Restart the nodes, to apply a new release or configuration.
 
-    They go one by one, or together if the first comes back with other arithmetic.
+    They restart one by one, or all together if the new release has different arithmetic.
     """
+    note("restarting; a node with a new release first compiles its kernels for a minute or two")
     restarted = []
     for node in _operator(profile).restart_all(timeout_s):
         note(f"node {node} is back")
@@ -85,7 +88,7 @@ def restart_site(
 
 @node_app.command("check")
 def check(config: ConfigArgument, site: str, node: str, as_json: JsonOption = False) -> None:
-    """Check this machine's keys, disk and port, and its way to every other node."""
+    """Check a node's keys, disk, port and connections. Run it on the node's machine."""
     from farspan.node.preflight import preflight
 
     checks = preflight(load_node(config, site, node))
@@ -139,7 +142,7 @@ def list_nodes(profile: ProfileOption = None, as_json: JsonOption = False) -> No
 
 @node_app.command("health")
 def health(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
-    """Ask each node of the profile for its own view. Works while the site has no leader."""
+    """Ask each node whether it is ready. Exits with 75 unless all are."""
     connection = connect(profile)
     answers: dict[str, Health | None] = {}
     rows: list[list[object]] = []
@@ -161,19 +164,19 @@ def health(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
 def add(
     node: str, address: str, profile: ProfileOption = None, as_json: JsonOption = False
 ) -> None:
-    """Admit a node at HOST:PORT, or move a member there."""
+    """Add a node at HOST:PORT, or change a member's address."""
     _show_members(_operator(profile).add(node, address), as_json)
 
 
 @node_app.command("drain")
 def drain(
     node: str,
-    undo: Annotated[bool, typer.Option("--undo", help="Keep the node after all.")] = False,
+    undo: Annotated[bool, typer.Option("--undo", help="Cancel the drain.")] = False,
     timeout_s: TimeoutOption = 3600,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Move a node's copies and duties to the others, and wait until that is done."""
+    """Move a node's copies and duties to the others. Waits until that is done."""
     operator = _operator(profile)
     operator.drain(node, not undo)
     if not undo:
@@ -188,7 +191,7 @@ def remove(
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Forget a drained node. Three must remain."""
+    """Remove a drained node from the site. At least three must remain."""
     _show_members(_operator(profile).remove(node, force), as_json)
 
 
@@ -201,11 +204,15 @@ def restart(node: str, profile: ProfileOption = None, timeout_s: TimeoutOption =
 
 @node_app.command("recover")
 def recover(
-    yes: Annotated[bool, typer.Option("--yes", help="Accept that entries may be lost.")] = False,
+    yes: Annotated[bool, typer.Option("--yes", help="Accept that data may be lost.")] = False,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Make a stalled site log go on without the keepers that are gone for good."""
+    """Restart a site that has lost most of its keepers.
+
+    Keepers are the nodes that vote in the site log. Whatever only the missing nodes held is lost,
+    and they must never start again.
+    """
     if not yes:
         raise BadInput(
             "recovery loses whatever only the missing keepers held, acknowledged receipts "

@@ -20,7 +20,7 @@ HEADER = ["erasure", "keys", "found", "deadline", "state"]
 
 app = typer.Typer()  # its commands belong to `rows`
 
-KeysFile = Annotated[Path | None, Option(help="One key a line, or a .json list.")]
+KeysFile = Annotated[Path | None, Option(help="A file with one key on each line, or a .json list.")]
 
 
 @rows.command()
@@ -34,18 +34,19 @@ def erase(
         bool, Option("--all-datasets", help="Erase the keys from every dataset at this site.")
     ] = False,
     within_hours: Annotated[
-        float, Option(min=0, help="The deadline. After half of it, older cuts may be refused.")
+        float, Option(min=0, help="The deadline. After half of it, earlier jobs may be refused.")
     ] = 24,
     wait_s: Annotated[float, Option(help="Wait this long for every disk to confirm.")] = 0,
     batch_id: Annotated[
-        str | None, Option("--id", help="Names the erasure, or one to send again.")
+        str | None, Option("--id", help="Name the erasure, so that a repeat finds the first.")
     ] = None,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Remove rows from every later snapshot now, and from every disk by a deadline.
+    """Erase users' rows at your site.
 
-    The keys then stay out of every load until `rows readmit`.
+    The rows leave every later job at once, and every disk by a deadline. Their keys are excluded
+    from every load until `rows readmit`.
     """
     from farspan.client.rows import RowsClient
 
@@ -86,17 +87,22 @@ def readmit(
     dataset: str,
     from_day: Annotated[
         str,
-        Option("--from", metavar="YYYY-MM-DD", help="The first day whose lines are all new ones."),
+        Option(
+            "--from", metavar="YYYY-MM-DD", help="The first day whose files have no erased lines."
+        ),
     ],
     keys: Annotated[list[str] | None, Argument(help="Row keys.")] = None,
     keys_file: KeysFile = None,
     readmission_id: Annotated[
-        str | None, Option("--id", help="Names the readmission, or one to send again.")
+        str | None, Option("--id", help="Name the readmission, so that a repeat finds the first.")
     ] = None,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Let erased keys into the loads whose --day or --as-of is the given day or later."""
+    """Accept erased keys again.
+
+    Their lines count in the loads whose --day or --as-of is the given day or later.
+    """
     from farspan.client.rows import RowsClient
 
     client = RowsClient(connect(profile))

@@ -17,15 +17,15 @@ app.add_typer(exposure_app, name="exposure", no_args_is_help=True)
 @exposure_app.command()
 def renew(
     dataset: str,
-    yes: Annotated[bool, Option("--yes", help="Accept that its rows show more.")] = False,
+    yes: Annotated[bool, Option("--yes", help="Accept more privacy loss.")] = False,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Give a dataset, and all that share its ledger, the whole budget again at this site."""
     if not yes:
         raise BadInput(
-            f"the other sites keep what they have seen, so the rows now in dataset {dataset} "
-            "will have shown more than the limit allows; add --yes to accept that"
+            "the other sites keep what they have seen, so the privacy loss of the rows now in "
+            f"dataset {dataset} can then exceed the limit; add --yes to accept that"
         )
     _show(dataset, OperatorClient(connect(profile)).renew_exposure(dataset), as_json)
 
@@ -40,8 +40,8 @@ def separate(
     """Give a dataset a ledger of its own at this site, with the whole limit."""
     if not yes:
         raise BadInput(
-            f"a user who is in dataset {dataset} and in another could then show twice what the "
-            "limit allows; add --yes to accept that"
+            f"a user who is in dataset {dataset} and in another could then have twice the "
+            "privacy loss that the limit allows; add --yes to accept that"
         )
     _show(dataset, OperatorClient(connect(profile)).separate_exposure(dataset), as_json)
 

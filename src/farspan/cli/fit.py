@@ -66,7 +66,8 @@ def fit_files(
     weighting: WeightingOptions,
     row_bound: Annotated[float | None, Option(metavar="LENGTH", help=ROW_BOUND_HELP)] = None,
     coordinator: Annotated[
-        str | None, Option(help="A site's name, or a file's position from 1.")
+        str | None,
+        Option(help="The site that solves the small matrices: a name, or a position from 1."),
     ] = None,
     cap: Annotated[
         str | None, Option(metavar="SIZE", help="Refuse to send more between sites, as in 500MB.")
@@ -78,15 +79,17 @@ def fit_files(
     ] = None,
     folder: NewFolder = None,
     columns: Annotated[
-        int | None, Option(min=1, max=MAX_COLUMNS, help="The width. Items are then column numbers.")
+        int | None,
+        Option(min=1, max=MAX_COLUMNS, help="The number of columns, if items are numbers."),
     ] = None,
     reading: ReadingOptions,
     as_json: JsonOption = False,
 ) -> None:
-    """Compute the principal components of all files' rows, with one site for each file.
+    """Compute the principal components of some files.
 
-    It needs no nodes. With --wan, --mbit, --uplink, --nodes, --memory or --folder, it starts
-    a federation of real nodes instead, which gives the same bits.
+    Each file or folder is a simulated site. By default this starts no nodes. With --wan, --mbit,
+    --uplink, --nodes, --zones, --copies, --memory or --folder, it starts a federation of real
+    nodes, whose result is identical bit for bit.
     """
     if len(files) > len(SITE_NAMES):
         raise BadInput(
@@ -220,12 +223,13 @@ def summary(manifest: dict[str, Any]) -> str:
     if peers := len(manifest["sites"]) - 1:
         bits = wan_bytes * 8 / (peers * manifest["columns"] * k)
         lines.append(
-            f"{describe_bytes(wan_bytes)} crossed between sites: {bits:.1f} bits per entry."
+            f"{describe_bytes(wan_bytes)} crossed between sites: "
+            f"{bits:.1f} bits per entry of the components."
         )
     if manifest["policy"] == "open":
         lines.append("The policy was open: --policy private rehearses a deployment's privacy.")
     else:
-        lines.append(f"Privacy cost about {quality['privacy_cost']:.3%} more of the variance.")
+        lines.append(f"The privacy cost is about {quality['privacy_cost']:.3%} of the variance.")
     if manifest["privacy"]:
         lines.append(str(msgspec.convert(manifest["privacy"], Privacy)))
     return "\n".join(lines)

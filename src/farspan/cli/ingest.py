@@ -10,6 +10,7 @@ from farspan.cli.options import ReadingOptions, grouped
 from farspan.cli.progress import Steps
 from farspan.client.connection import Connection
 from farspan.inputs.options import UnknownItems
+from farspan.units import describe_count
 
 if TYPE_CHECKING:
     from farspan.client.history import History
@@ -18,17 +19,20 @@ if TYPE_CHECKING:
 app = typer.Typer()
 
 AnyDay = Annotated[
-    bool, Option("--any-day", help="Accept folders that name another day, or an --as-of gone by.")
+    bool, Option("--any-day", help="Accept folders that name another day, or an older --as-of.")
 ]
 DayColumn = Annotated[
     str | None, Option(help="Split the lines into days by this column of dates or times, in UTC.")
 ]
 Full = Annotated[
-    bool, Option("--full", help="Then drop the rows that it lacks (from that day, if given).")
+    bool, Option("--full", help="Drop all rows that the load lacks (with --day, only that day's).")
 ]
-KeyPrefix = Annotated[str, Option(help="Goes before every row key or row number.")]
-Replay = Annotated[bool, Option("--replay", help="It repeats a load that a restore has lost.")]
-UNKNOWN_HELP = "Let entries wait here for items that the dataset lacks, or add those for all."
+KeyPrefix = Annotated[str, Option(help="Put this text before every row's key.")]
+Replay = Annotated[bool, Option("--replay", help="Repeat a load that a restore has lost.")]
+UNKNOWN_HELP = (
+    "What to do with items outside the catalogue: refuse the load, skip their entries until "
+    "someone adds the items, or add the items at every site."
+)
 
 
 @app.command("ingest")
@@ -38,32 +42,36 @@ def ingest_files(
     dataset: Annotated[str, Argument()],
     files: Annotated[list[str], Argument(help="Files, folders or URLs, which form one load.")],
     op: Annotated[
-        Literal["replace", "add", "erase"], Option(help="What to do to each row in the files.")
-    ] = "replace",
+        Literal["replace", "add", "erase"] | None,
+        Option(help="What to do to each row. Default: replace, or with --correct, as before."),
+    ] = None,
     day: Annotated[
         str | None,
-        Option(metavar="YYYY-MM-DD", help="The day that it is of, if the dataset has a window."),
+        Option(metavar="YYYY-MM-DD", help="The day of the lines, if the dataset has a window."),
     ] = None,
     day_column: DayColumn = None,
     as_of: Annotated[
         str | None,
         Option(
             metavar="YYYY-MM-DD",
-            help="Without a window, the day of the export. It then undoes no later export.",
+            help="The export's date, if the dataset has no window. "
+            "A replace is refused once a later export has been loaded.",
         ),
     ] = None,
     any_day: AnyDay = False,
     full: Full = False,
     load_id: Annotated[
         str | None,
-        Option("--id", help="Names this load, so that it counts once. --op add needs it."),
+        Option("--id", help="Name the load, so that it is applied only once. --op add needs it."),
     ] = None,
     correct: Annotated[
-        bool, Option("--correct", help="If other lines have that id, take their place.")
+        bool,
+        Option("--correct", help="Replace the earlier load of this --id."),
     ] = False,
     key_prefix: KeyPrefix = "",
     seal: Annotated[
-        str | None, Option(metavar="LABEL", help="Then tell jobs that this load is complete.")
+        str | None,
+        Option(metavar="LABEL", help="Tell jobs waiting for LABEL that rows are complete."),
     ] = None,
     replay: Replay = False,
     unknown_items: Annotated[UnknownItems, Option(help=UNKNOWN_HELP)] = "refuse",
@@ -71,9 +79,11 @@ def ingest_files(
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Load Parquet, Arrow, CSV, TSV, svmlight, Matrix Market, npz or npy files, or Delta tables.
+    """Load files into a dataset at your site.
 
-    All of it is checked first, and then saved at once. After a crash, run the same command again.
+    They may be Parquet, Arrow, CSV, TSV, svmlight, Matrix Market, npz or npy files, or Delta
+    tables. Every line is checked first, and then all are saved at once. After a crash, run the
+    same command again.
     """
     with connect(profile) as connection:
         loaded = load(
@@ -116,7 +126,7 @@ def load(
     if loaded.seal_held:
         note(
             f"jobs still wait for {options['seal']}, since another load for it is open; "
-            f"`farspan rows loads {dataset}` shows it, and `farspan rows seal` goes on without it"
+            f"`farspan rows loads {dataset}` shows it, and `farspan rows seal` seals without it"
         )
     return loaded
 
@@ -128,7 +138,7 @@ def describe(loaded: "Loaded | History", full: bool) -> str:
         return _describe_load(loaded, loaded.dataset, full)
     lines = [_describe_load(each, f"{each.dataset}, {each.day}", full) for each in loaded.loads]
     if loaded.columns_added:
-        lines.append(f"added {loaded.columns_added:,} items to the dataset")
+        lines.append(f"added {describe_count(loaded.columns_added, 'item')} to the dataset")
     if loaded.expired_lines:
         lines.append(f"left out {loaded.expired_lines:,} lines of days before the window")
     return "\n".join(lines) or f"{loaded.dataset}: there were no lines"
@@ -140,14 +150,14 @@ def _describe_load(loaded: "Loaded", name: str, full: bool) -> str:
         lines.append(f"this takes the place of what was loaded as {loaded.load_id} before")
     if loaded.erased_rows:
         lines.append(
-            f"left out {loaded.erased_rows:,} rows whose keys are erased; "
+            f"left out {describe_count(loaded.erased_rows, 'row')} of erased users; "
             "`farspan rows readmit` lets in a user who has come back"
         )
     if full:
         rows = f"all rows{f' of {loaded.day}' if loaded.day else ''} from before this load"
         lines.append(f"{rows} are gone from later snapshots")
     if loaded.columns_added:
-        lines.append(f"added {loaded.columns_added:,} items to the dataset")
+        lines.append(f"added {describe_count(loaded.columns_added, 'item')} to the dataset")
     if left_out := loaded.left_out:
         lines.append(
             f"left out {sum(left_out.values()):,} entries of {len(left_out):,} unknown items, "
@@ -167,4 +177,5 @@ def _outcome(loaded: "Loaded") -> str:
         found = "" if loaded.found is None else f", of which {loaded.found:,} had rows"
         return f"erased {loaded.rows:,} keys{found}"
     verb = "added to" if loaded.op == "add" else "saved"
-    return f"{verb} {loaded.rows:,} rows with {loaded.entries:,} entries"
+    entries = "1 entry" if loaded.entries == 1 else f"{loaded.entries:,} entries"
+    return f"{verb} {describe_count(loaded.rows, 'row')} with {entries}"

@@ -38,16 +38,19 @@ from farspan.jobs.api import (
 )
 from farspan.units import describe_bytes, parse_seconds
 
+NEW_JOB = "; submit a new "  # in the reason of a job that another could make up for
 _NEEDS = "memory a node", "spilled to disk", "disk a node"
 
 app = typer.Typer()
 job_app = typer.Typer(help="Compute a model's next version, and watch it.", no_args_is_help=True)
 app.add_typer(job_app, name="job")
 
-Coordinator = Annotated[str | None, Option(help="A site. By default it is placed by measurement.")]
+Coordinator = Annotated[
+    str | None, Option(help="The site that solves the small matrices. Default: automatic.")
+]
 Cap = Annotated[str | None, Option(help="The most bytes that may cross links, such as 20GB.")]
 Warm = Annotated[bool, Option("--warm/--cold", help="Start from the parent, if there is one.")]
-Timeout = Annotated[str | None, Option(help="Stop waiting after this long, with exit code 75.")]
+Timeout = Annotated[str | None, Option(help="When waiting, exit with 75 after this long.")]
 
 
 def _client(profile: Path | None) -> JobsClient:
@@ -59,18 +62,24 @@ def _client(profile: Path | None) -> JobsClient:
 def submit(
     model: str,
     settings: SolverOptions,
-    job: Annotated[str | None, Option("--id", help="Makes a repeat find the first job.")] = None,
+    job: Annotated[
+        str | None, Option("--id", help="Name the job, so that a repeat finds the first.")
+    ] = None,
     renew: Annotated[
         bool, Option("--renew", help="Run ID.2, ID.3 ... if ID published nothing or rows changed.")
     ] = False,
     wait: Annotated[bool, Option("--wait", help="Wait until the version is readable.")] = False,
     timeout: Timeout = None,
-    cutoff: Annotated[str | None, Option(help="An ISO 8601 time with a zone.")] = None,
+    cutoff: Annotated[
+        str | None, Option(help="Use the rows saved by this time, such as 2027-01-05T02:00Z.")
+    ] = None,
     seal: Annotated[str | None, Option(help="Wait until each site seals this label.")] = None,
     keep_previous_cut: Annotated[
-        list[str] | None, Option(help="A site that takes part with its last snapshot.")
+        list[str] | None, Option(help="A site that reuses its rows of the last committed job.")
     ] = None,
-    parent: Annotated[str, Option(help="A version number, latest or none.")] = "latest",
+    parent: Annotated[
+        str, Option(help="The version to start from: a number, latest or none.")
+    ] = "latest",
     warm: Warm = True,
     coordinator: Coordinator = None,
     cap: Cap = None,
@@ -79,6 +88,8 @@ def submit(
     as_json: JsonOption = False,
 ) -> None:
     """Compute a new version from the rows that are saved now."""
+    if timeout is not None and not wait:
+        raise BadInput("--timeout needs --wait; to limit the job's own time, pass --deadline")
     request = checked(
         JobRequest,
         model=model,
@@ -118,8 +129,8 @@ def show_status(job: str, profile: ProfileOption = None, as_json: JsonOption = F
 
 @job_app.command("list")
 def list_jobs(
-    model: str | None = None,
-    limit: int = 20,
+    model: Annotated[str | None, Option(help="List only this model's jobs.")] = None,
+    limit: Annotated[int, Option(help="The most jobs to list.")] = 20,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -162,12 +173,15 @@ def plan(
     coordinator: Coordinator = None,
     cap: Cap = None,
     forecast: Annotated[
-        bool, Option(help="For a cold private job's cost, send and pay for its first messages.")
+        bool, Option(help="Forecast a cold job's privacy cost, which spends some privacy budget.")
     ] = True,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Measure the links, and predict a job's time, bytes, memory, disk and privacy cost."""
+    """Predict a job's time, bytes, memory, disk and privacy cost.
+
+    This measures the links between the sites, and publishes nothing.
+    """
     request = checked(
         JobRequest,
         model=model,
@@ -184,7 +198,7 @@ def plan(
         and not prediction.forecast
         and prediction.fits is not False
     ):
-        note("forecasting privacy's cost; --no-forecast skips that, and spends nothing")
+        note("forecasting the privacy cost; --no-forecast skips that, and spends no budget")
         try:
             found = client.forecast(request)
             prediction = replace(client.plan(request), forecast=found)
@@ -249,9 +263,19 @@ def _wait(profile: Path | None, job: str, timeout_s: float | None, as_json: bool
 def check_not_held_back(status: JobStatus) -> None:
     """A version that readers do not get fails the command, so that a scheduler tells someone."""
     if status.held_back:
-        advice = "is held back until an admin runs `farspan version promote`"
-        note(printable(f"version {status.version} {advice}: {'; '.join(status.held_back)}"))
+        note(_held_back_advice(status))
         raise typer.Exit(EXIT_HELD_BACK)
+
+
+def _held_back_advice(status: JobStatus) -> str:
+    """Promoting a version that a later job has superseded would undo that job."""
+    held, reasons = f"version {status.version} is held back", "; ".join(status.held_back)
+    if NEW_JOB in reasons:
+        return f"{held}: {reasons}"
+    if status.superseded_by:
+        return f"{held}, and readers now get the later version {status.superseded_by}"
+    promote = f"farspan version promote {status.request.model} --version {status.version}"
+    return f"{held} until an admin runs `{promote}`: {reasons}"
 
 
 def narrator() -> Callable[[JobStatus], None]:

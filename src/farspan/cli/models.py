@@ -22,7 +22,7 @@ from farspan.jobs.api import LIMITS, ModelStatus
 from farspan.specs import MAX_PRIVACY_COST, ModelSpec, Weighting
 
 app = typer.Typer()
-model_app = typer.Typer(help="Declare, list, change and delete models.", no_args_is_help=True)
+model_app = typer.Typer(help="Create, list, change and delete models.", no_args_is_help=True)
 app.add_typer(model_app, name="model")
 
 
@@ -77,7 +77,7 @@ def create_model(
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Declare a model to every site. This site becomes its home."""
+    """Create a model at every site. This site becomes its home."""
     client = JobsClient(connect(profile))
     spec = checked(ModelSpec, name=name, dataset=dataset, k=k, weighting=weighting, **limits)
     status = client.create_model(spec)
@@ -94,7 +94,7 @@ def set_limits(
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """At its home: change a model's limits, for the jobs that are submitted from now on."""
+    """Change a model's limits for later jobs. Run this at the site that created it."""
     status = JobsClient(connect(profile)).set_limits(name, **limits)
     show(status, as_json, _models([status]))
 
@@ -102,11 +102,11 @@ def set_limits(
 @model_app.command("delete")
 def delete_model(
     name: str,
-    yes: Annotated[bool, Option("--yes", help="Accept that its versions go too.")] = False,
+    yes: Annotated[bool, Option("--yes", help="Confirm the loss of its versions.")] = False,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """At its home: delete a model and all of its versions, at every site."""
+    """Delete a model and its versions at every site. Run this at the site that created it."""
     if not yes:
         raise BadInput(f"every site's readers would lose model {name} for good; if so, pass --yes")
     show(JobsClient(connect(profile)).delete_model(name), as_json, f"deleted model {name}")

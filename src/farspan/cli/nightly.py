@@ -22,7 +22,7 @@ from farspan.cli.ingest import (
     describe,
     load,
 )
-from farspan.cli.jobs import Cap, check_not_held_back, headline, narrator
+from farspan.cli.jobs import NEW_JOB, Cap, check_not_held_back, headline, narrator
 from farspan.cli.options import ReadingOptions, SolverOptions, checked, grouped, parse_bytes
 from farspan.client.connection import Connection
 from farspan.client.jobs import JobsClient
@@ -37,7 +37,6 @@ if TYPE_CHECKING:
 
 PAUSES_S = (2, 10, 30, 60, 60, 60)  # between the attempts at a step that may yet succeed
 MOST_JOBS = 4
-NEW_JOB = "; submit a new "  # in the reason of a job that another could make up for
 
 T = TypeVar("T")
 app = typer.Typer()
@@ -53,7 +52,10 @@ def nightly(
     model: Annotated[str, Argument(help="Also compute this model's next version.")] = "",
     op: Annotated[
         Literal["replace", "add"] | None,
-        Option(help="What to do to each row. Default: replace, or with --day-column, add."),
+        Option(
+            help="What to do to each row. Default: add with --day-column, and otherwise what this "
+            "night's earlier load did, or replace."
+        ),
     ] = None,
     day_column: DayColumn = None,
     any_day: AnyDay = False,
@@ -91,7 +93,7 @@ def nightly(
             night,
             unknown_items,
             quiet=as_json,
-            op=op or ("add" if day_column else "replace"),  # two nights may share a day
+            op=op or ("add" if day_column else None),  # two nights may share a day
             day_column=day_column,
             any_day=any_day,
             full=full,
@@ -132,6 +134,8 @@ def _load_night(
         options["as_of"] = night if is_date else None
     elif not options["day_column"]:
         options["day"] = night
+    if not (options["op"] or _persist(partial(rows.loads, dataset, night))):
+        options["op"] = "replace"  # even if an erasure is named after the night too
     options |= {"load_id": night, "correct": True, "seal": night}
     attempt = partial(load, connection, dataset, [files], quiet, **options)
     try:

@@ -14,9 +14,9 @@ from farspan.inputs.options import Format, Quoting, ReadOptions
 from farspan.specs import SolverSettings, Weighting, plain_words
 
 T = TypeVar("T")
-PRIVACY_COST_HELP = "Refuse if privacy costs more of the variance. 1 accepts any cost."
+PRIVACY_COST_HELP = "The largest share of the variance that privacy may cost. 1 accepts any cost."
 ROW_BOUND_HELP = (
-    "Private jobs scale rows down to this length, after weighting. Default: the first picks one."
+    "Private jobs scale weighted rows down to this length. Default: the first job picks one."
 )
 BYTE_UNITS = {"": 1, "k": 10**3, "m": 10**6, "g": 10**9, "ki": 2**10, "mi": 2**20, "gi": 2**30}
 
@@ -84,21 +84,27 @@ def _weighting(
     row_norm: Annotated[
         Literal["none", "clip", "unit"], Option(help="Shorten long rows, or scale all to length 1.")
     ] = "none",
-    max_norm: Annotated[float, Option(help="The length that clip shortens rows to.")] = 1.0,
+    max_norm: Annotated[
+        float | None, Option(help="The longest row under --row-norm clip. Default: 1.")
+    ] = None,
 ) -> Weighting:
+    if max_norm is None:
+        max_norm = Weighting().max_norm
+    elif row_norm != "clip":
+        raise BadInput("--max-norm needs --row-norm clip, which shortens rows to that length")
     return checked(Weighting, values=values, idf=idf, row_norm=row_norm, max_norm=max_norm)
 
 
 def _solver(
-    seed: Annotated[int, Option(help="The same rows and seed give the same bits.")] = 0,
+    seed: Annotated[int, Option(help="The seed of the random start.")] = 0,
     method: Annotated[
         Literal["fast", "float32", "textbook"], Option(help="The last two are baselines.")
     ] = "fast",
     rounds: Annotated[
-        int | None, Option(help="Run just this many rounds, and waive the accuracy contract.")
+        int | None, Option(help="Run exactly this many rounds, with no promise of accuracy.")
     ] = None,
-    loss: Annotated[float, Option(help="The share of the best variance to miss at most.")] = 1e-3,
-    centre: Annotated[bool, Option(help="Subtract the federation's mean.")] = True,
+    loss: Annotated[float, Option(help="The share of exact PCA's variance it may miss.")] = 1e-3,
+    centre: Annotated[bool, Option(help="Subtract the mean of all sites' rows.")] = True,
     max_privacy_cost: Annotated[
         float | None, Option(metavar="SHARE", help=f"{PRIVACY_COST_HELP} Default: the model's.")
     ] = None,
@@ -119,15 +125,15 @@ def _reading(
     header: Annotated[
         bool | None, Option("--header/--no-header", help="Whether a CSV file names its columns.")
     ] = None,
-    skip_lines: Annotated[int, Option(min=0, help="Lines to pass over in a CSV file.")] = 0,
+    skip_lines: Annotated[int, Option(min=0, help="Top lines to skip in a CSV file.")] = 0,
     delimiter: Annotated[
-        str | None, Option(help=r"Between a CSV file's fields, such as space, '::' or '\001'.")
+        str | None, Option(help=r"A CSV file's separator, such as space, '::' or '\001'.")
     ] = None,
     quoting: Annotated[
         Quoting | None, Option(help="How a CSV file writes a quote inside quotes; usually double.")
     ] = None,
     decimal: Annotated[Literal[".", ","] | None, Option(help="A CSV file's decimal mark.")] = None,
-    encoding: Annotated[str, Option(help="Of text files.")] = "utf-8-sig",
+    encoding: Annotated[str, Option(help="The encoding of text files.")] = "utf-8-sig",
     verbatim_ids: Annotated[
         bool, Option("--verbatim-ids", help=r"Accept ids that look damaged, like 7.0 or \N.")
     ] = False,

@@ -18,15 +18,19 @@ if TYPE_CHECKING:
 IDS_SHOWN = 10
 
 app = typer.Typer()
-datasets = typer.Typer(help="Declare datasets and see what a site holds.", no_args_is_help=True)
+datasets = typer.Typer(help="Create datasets and see what a site holds.", no_args_is_help=True)
 rows = typer.Typer(
     help="List and seal loads, and erase, readmit or quarantine rows.", no_args_is_help=True
 )
 app.add_typer(datasets, name="dataset")
 app.add_typer(rows, name="rows")
 
-ItemsOption = Annotated[Path | None, typer.Option(help="One name a line, or a .json list.")]
-ColumnsOption = Annotated[int | None, typer.Option(help="The width, for integer item ids.")]
+ItemsOption = Annotated[
+    Path | None, typer.Option(help="A file with one item name on each line, or a .json list.")
+]
+ColumnsOption = Annotated[
+    int | None, typer.Option(help="The number of columns, if items are numbers.")
+]
 WaitOption = Annotated[bool, typer.Option(help="Wait until every site can load these columns.")]
 
 
@@ -43,7 +47,7 @@ def create(
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Declare a dataset to all sites. This site becomes its owner."""
+    """Create a dataset at every site. This site becomes its owner."""
     names = _items(items) if items else None
     dataset = _client(profile).create_dataset(name, columns, names, window_days)
     if wait:
@@ -62,7 +66,7 @@ def extend(
 ) -> None:
     """Widen a dataset, or add the items that its catalogue lacks.
 
-    At other sites than its owner, this takes an admin.
+    At a site other than its owner, this needs the admin role.
     """
     client = _client(profile)
     client.dataset(name)
@@ -80,17 +84,18 @@ def extend(
 @datasets.command()
 def delete(
     name: str,
-    yes: Annotated[bool, typer.Option("--yes", help="Accept that every site's rows go.")] = False,
+    yes: Annotated[bool, typer.Option("--yes", help="Confirm that all rows are lost.")] = False,
     withdraw: Annotated[
         bool, typer.Option("--withdraw", help="Reopen a dataset whose deletion waits for a site.")
     ] = False,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """At its owner: delete a dataset that no model uses, and its rows at every site.
+    """Delete a dataset and its rows at every site.
 
-    That needs every site. While one is away, this exits with 75, and the dataset takes no rows.
-    It goes once that site is back, unless the deletion is withdrawn.
+    Run this at the site that created it. No model may use the dataset. While a site is
+    unreachable, this exits with 75, and the dataset accepts no rows. It is deleted once that site
+    returns, unless you pass --withdraw first.
     """
     if withdraw:
         show(_client(profile).withdraw_deletion(name), as_json, f"dataset {name} is open")
@@ -133,7 +138,7 @@ def list_items(
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Print the catalogue, one name a line, in column order."""
+    """Print the catalogue, one name on each line, in column order."""
     client = _client(profile)
     names = client.awaited_items(name) if awaited else client.catalogue(name)
     show(names, as_json, "\n".join(map(one_line, names)))
@@ -149,7 +154,7 @@ def seal(
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Say that this site's part of the load called LABEL is complete."""
+    """Tell jobs that this site has finished loading for LABEL."""
     client = _client(profile)
     sealed = client.seal_if_whole(dataset, label) if if_whole else client.seal(dataset, label)
     show(sealed, as_json, f"sealed {label} of dataset {dataset} at {when(sealed.time_us)}")
@@ -170,7 +175,7 @@ def expire(
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Drop days that have left the window now, and not when the site would by itself."""
+    """Delete days that have left the window without further delay."""
     held = _client(profile).expire(dataset, through)
     show(held, as_json, f"dropped the days of dataset {dataset} up to {through}")
 
@@ -187,12 +192,12 @@ def blocking(dataset: str, profile: ProfileOption = None, as_json: JsonOption = 
 def quarantine(
     dataset: str,
     key: str,
-    reason: Annotated[str, typer.Option(help="Kept for good, so leave the key out of it.")] = "",
+    reason: Annotated[str, typer.Option(help="Stored forever, so leave the key out.")] = "",
     lift: Annotated[bool, typer.Option("--lift", help="Let the row back in.")] = False,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Leave a row out of later snapshots, on the record."""
+    """Exclude a row from later jobs. It stays stored, and the site records who did this."""
     record = _client(profile).quarantine(dataset, key, reason, lift)
     show(record, as_json, _quarantine_table([record]))
 

@@ -19,9 +19,9 @@ if TYPE_CHECKING:
 app = typer.Typer()
 
 CurrentOption = Annotated[
-    bool, typer.Option("--current", help="Take the rows of now, not those of the version.")
+    bool, typer.Option("--current", help="Use the current rows, not those of the version.")
 ]
-TopOption = Annotated[int, typer.Option(help="Also pick this many unseen items for each user.")]
+TopOption = Annotated[int, typer.Option(help="Recommend this many unseen items to each user.")]
 
 
 @app.command()
@@ -35,7 +35,11 @@ def score(
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Write the scores and anomaly of each of your site's rows as Parquet. A rerun resumes."""
+    """Score every user at your site.
+
+    This writes each user's vector, anomaly and any recommendations as a folder of Parquet files.
+    After an interruption, run the same command again to resume.
+    """
     from farspan.inputs.files import shown
 
     with _progress() as on_progress:
@@ -61,7 +65,7 @@ def lookup(
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Print the scores and picks of some users' current rows."""
+    """Print some users' current scores and recommendations."""
     found = _client(profile).lookup(model, keys, top=top, version=version)
     lines: list[list[object]] = [
         [
@@ -77,7 +81,7 @@ def lookup(
 @rows.command()
 def outliers(
     model: str,
-    above: Annotated[float, typer.Option(help="The least anomaly to list.")] = OUTLIER_ANOMALY,
+    above: Annotated[float, typer.Option(help="The lowest anomaly to list.")] = OUTLIER_ANOMALY,
     limit: Annotated[int, typer.Option("--limit", "-n", help="The most rows to list.")] = 100,
     quarantine: Annotated[
         bool, typer.Option("--quarantine", help="Leave the listed rows out of later jobs.")
@@ -110,14 +114,17 @@ def evaluate(
         list[int] | None,
         typer.Option("-k", help="May be repeated. Default: the model's k, its halves, and 0."),
     ] = None,
-    top: Annotated[int, typer.Option(help="The picks among which hidden items are sought.")] = 10,
-    sample: Annotated[int, typer.Option("--rows", help="How many rows to try.")] = 10_000,
+    top: Annotated[int, typer.Option(help="Measure recall among this many items.")] = 10,
+    sample: Annotated[int, typer.Option("--rows", help="How many rows to sample.")] = 10_000,
     version: VersionOption = None,
     current: CurrentOption = False,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Print the held-out recall and variance of your site's rows for several k, with no job."""
+    """Compare several values of k without running a job.
+
+    This prints the held-out recall and captured variance of a sample of your site's rows.
+    """
     found = _client(profile).evaluate(
         model, ks or (), version=version, top=top, rows=sample, current=current
     )

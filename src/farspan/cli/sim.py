@@ -30,7 +30,7 @@ if TYPE_CHECKING:
 FOLDER = Path(".farspan")
 
 app = typer.Typer()
-sim = typer.Typer(help="Run a federation on this machine, and break it.", no_args_is_help=True)
+sim = typer.Typer(help="Simulate a federation and its faults.", no_args_is_help=True)
 app.add_typer(sim, name="sim")
 
 Folder = Annotated[Path, Option(envvar="FARSPAN_SIM", help="The federation's folder.")]
@@ -44,30 +44,32 @@ OneWay = Annotated[bool, Option("--one-way", help="Stop only what the first one 
 def _shape(
     nodes: Annotated[int | None, Option(help="Nodes at each site. Default: 3.")] = None,
     zones: Annotated[
-        int | None, Option(help="At each site. Node i is in zone i modulo this: z0, z1, ...")
+        int | None, Option(help="Spread each site's nodes over this many zones: z0, z1, ...")
     ] = None,
     copies: Annotated[
-        int | None, Option(min=2, max=3, help="Of each stored file. Default: 2.")
+        int | None, Option(min=2, max=3, help="Copies of each stored file. Default: 2.")
     ] = None,
     threads: Annotated[
-        int | None, Option(min=1, help="Of each node. Default: a share of the cores.")
+        int | None, Option(min=1, help="Threads of each node. Default: a share of the cores.")
     ] = None,
     memory: Annotated[
-        str | None, Option(metavar="SIZE", help="Each node's budget, such as 2GiB.")
+        str | None, Option(metavar="SIZE", help="Each node's memory budget, such as 2GiB.")
     ] = None,
     wan: Annotated[
         Literal["default", "none"] | None,
-        Option(help="default: round trips of 80 to 250 ms, and a cap."),
+        Option(help="Links have round trips of 80 to 250 ms and limited bandwidth, unless none."),
     ] = None,
     mbit: Annotated[
-        float | None, Option(min=0.01, help="The cap on each directed pair of sites. Default: 50.")
+        float | None, Option(min=0.01, help="Mbit/s from each site to each other. Default: 50.")
     ] = None,
-    uplink: Annotated[bool, Option("--uplink", help="Cap all that a site sends instead.")] = False,
+    uplink: Annotated[
+        bool, Option("--uplink", help="Apply --mbit to all that a site sends.")
+    ] = False,
     policy: Annotated[
         str | None,
         Option(
             metavar="private|masked|open",
-            help="At every site. Default: private, but open for fit, whose caller has every row.",
+            help="Every site's privacy policy. Default: private, but open for fit.",
         ),
     ] = None,
     epsilon: Annotated[
@@ -86,6 +88,9 @@ def _shape(
     }
     if epsilon and policy == "open":
         raise BadInput("--epsilon needs noise, which --policy open does not add")
+    if wan == "none" and (mbit or uplink):
+        option = "--mbit" if mbit else "--uplink"
+        raise BadInput(f"{option} sets a limit that --wan none removes; leave one of them out")
     shape = {name: value for name, value in shape.items() if value is not None}
     if wan or mbit or uplink:
         shape["wan"] = None if wan == "none" else Wan(mbit_s=mbit or Wan().mbit_s, uplink=uplink)
@@ -95,9 +100,9 @@ def _shape(
 def _policy(choice: str) -> str:
     if "=" in choice:
         raise BadInput(old_policy_words([choice]))
-    if choice not in (*get_args(Policy), "default"):
+    if choice not in get_args(Policy):
         raise BadInput(f"the policy is {choice!r}; it must be one of {', '.join(get_args(Policy))}")
-    return "private" if choice == "default" else choice
+    return choice
 
 
 ShapeOptions = Annotated[dict[str, Any], Group(_shape)]
@@ -136,11 +141,12 @@ def _keeping_logs(federation: "Federation") -> Iterator[None]:
 @grouped
 def up(
     *,
-    sites: Annotated[int, Option(help="From 1 to 12.")] = 6,
+    sites: Annotated[int, Option(help="The number of sites, from 1 to 12.")] = 6,
     shape: ShapeOptions,
     folder: Folder = FOLDER,
 ) -> None:
     """Run until Ctrl-C. The folder keeps the rows and versions for the next time."""
+    note("Starting the nodes. The first time, they compile their kernels for about a minute.")
     with running(folder, sites, shape) as federation:
         for site, role in itertools.product(federation.sites, ANY_CLIENT):
             federation.profile(site, role)
@@ -215,7 +221,9 @@ def skew_clock(
 @sim.command()
 def slow_cpu(
     target: Target,
-    share: Annotated[float, Option(help="Of the time that it may run. 1 ends it.")],
+    share: Annotated[
+        float, Option(help="The share of the time that it may run. 1 ends the fault.")
+    ],
     folder: Folder = FOLDER,
 ) -> None:
     """Slow a node down."""
@@ -229,9 +237,9 @@ def isolate(
     undo: Undo = False,
     folder: Folder = FOLDER,
 ) -> None:
-    """Part a node or a zone from the rest of its own site."""
+    """Disconnect a node or a zone from the rest of its own site."""
     if "/" not in target.rstrip("/"):
-        raise BadInput(f"name one node, such as {target}/n0; `farspan sim cut` parts a whole site")
+        raise BadInput(f"name one node, such as {target}/n0; `farspan sim cut` takes a whole site")
     _on_nodes(folder, "isolate", target, not undo, one_way)
 
 
@@ -249,7 +257,7 @@ def add_site(folder: Folder = FOLDER) -> None:
 
 @sim.command()
 def cut(site: Site, other: Other = None, one_way: OneWay = False, folder: Folder = FOLDER) -> None:
-    """Hold all bytes between sites until they heal."""
+    """Stop all traffic between sites until `sim heal`."""
     command(folder, "cut", site, other, one_way)
 
 
@@ -257,7 +265,7 @@ def cut(site: Site, other: Other = None, one_way: OneWay = False, folder: Folder
 def slow(
     site: Site,
     other: Other = None,
-    mbit: Annotated[float | None, Option(help="The new cap, each way.")] = None,
+    mbit: Annotated[float | None, Option(help="The new bandwidth in Mbit/s, each way.")] = None,
     round_trip_ms: Annotated[float | None, Option(help="The new round trip.")] = None,
     folder: Folder = FOLDER,
 ) -> None:

@@ -25,7 +25,7 @@ Withdraw = Annotated[bool, Option("--withdraw", help="Take this site's consent b
 
 @site_app.command("list")
 def list_sites(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
-    """List the federation's sites, and who has consented to each change."""
+    """List the sites, and who has consented to each change."""
     _show_sites(OperatorClient(connect(profile)).sites(), as_json)
 
 
@@ -53,14 +53,14 @@ def retire(
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Consent to go on without some sites' rows, for good. Every site that remains runs this."""
+    """Consent to remove sites permanently. They leave once every remaining site has run this."""
     change = checked(SiteChange, action="retire", sites=sites, heir=heir)
     _show_sites(_consent(profile, change, wait, withdraw), as_json)
 
 
 @site_app.command("losses")
 def list_losses(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
-    """List each time that a site was found wiped or restored, and what its admin said."""
+    """List when sites were wiped or restored, and how they resumed."""
     _show_losses(OperatorClient(connect(profile)).losses(), as_json)
 
 
@@ -76,13 +76,13 @@ def resume(
         bool,
         Option("--accept-lost-erasures", help="Go on although erased users may have come back."),
     ] = False,
-    note: Annotated[str, Option(help="For the record. Every site's readers see it.")] = "",
+    note: Annotated[str, Option(help="A note that later manifests show at every site.")] = "",
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Let this site take part in jobs again, after it was wiped or restored from a backup.
+    """Allow jobs again after this site was wiped or restored.
 
-    It is refused while the other sites remember an erasure or readmission that is not repeated.
+    It is refused until you have repeated the erasures and readmissions that the site lost.
     """
     if reloaded == accept_loss:
         raise BadInput("give either --reloaded or --accept-loss; every later manifest says which")

@@ -22,7 +22,7 @@ app = typer.Typer()
 
 @app.command("status")
 def show_status(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
-    """Show this site's problems, nodes, links and jobs. Exit code 75: a problem stops work."""
+    """Show this site's problems, nodes, links and jobs. Exits with 75 on a critical problem."""
     status = _fetch(connect(profile, retry_s=0))
     show(status, as_json, _describe(status))
     if any(problem.severity == "critical" for problem in status.problems):
@@ -75,7 +75,7 @@ def _describe(status: SiteStatus) -> str:
 
 def _privacy(status: SiteStatus) -> list[str]:
     totals = ((d.name, d.exposure.total) for d in status.datasets if d.exposure)
-    lines = [f"dataset {name}: for one whole row, all jobs have {each}" for name, each in totals]
+    lines = [f"dataset {name}: for one row, all jobs together have {each}" for name, each in totals]
     return lines + [f"model {name}: {each}" for name, each in status.bounded.items()]
 
 

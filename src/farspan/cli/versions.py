@@ -34,7 +34,7 @@ AxesOption = Annotated[
     typer.Option(help="Use an earlier version's axes: a file of `version axes`, or an export."),
 ]
 MaxAgeOption = Annotated[
-    str | None, typer.Option(help="Not ready if its rows are older than this, such as 26h.")
+    str | None, typer.Option(help="Accept no version with older rows, such as 26h.")
 ]
 
 
@@ -89,7 +89,9 @@ def wait(
 @versions.command()
 def rollback(
     model: str,
-    to: Annotated[int | None, typer.Option(help="Default: the last good one before it.")] = None,
+    to: Annotated[
+        int | None, typer.Option(help="The version. Default: the last good one before the latest.")
+    ] = None,
     here: Annotated[bool, typer.Option("--here", help="At your site only.")] = False,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
@@ -146,7 +148,7 @@ def axes(
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Save a version's axes, for --aligned-to. Given that option itself, it renews those axes."""
+    """Save a version's axes, to align later versions to. With --aligned-to, renew those axes."""
     from farspan.client.export import make_output_folder
 
     opened = _client(profile).model(model, version, cache_bytes=0)

@@ -26,6 +26,7 @@ from farspan.inputs.options import ReadOptions
 from farspan.inputs.sources import open_sources, readings
 from farspan.inputs.staging import Staged, checked_values
 from farspan.rows.api import Load
+from farspan.rows.batch import Op
 
 LINES = pa.schema({"user": pa.large_string(), "item": pa.large_string(), "value": pa.float64()})
 
@@ -59,6 +60,7 @@ def ingest_history(
     data: Any,
     *,
     day_column: str,
+    op: Op | None = None,
     key_prefix: str = "",
     options: ReadOptions = ReadOptions(),  # noqa: B008
     on_reading: Callable[[str], None] = lambda reading: None,
@@ -70,13 +72,16 @@ def ingest_history(
     Every line is checked before any is sent. Then each day is a load, with the id `load_id@DAY`,
     and `seal` waits for all. Lines of days that have left the window are counted, and left out.
     """
-    run, rows = Run(**declared), RowsClient(connection)
+    run, rows = Run(op="replace" if op is None else op, **declared), RowsClient(connection)
     if run.day or run.as_of or run.op == "erase":
         raise BadInput("--day-column dates each line, so leave out --day, --as-of and --op erase")
     today, found = datetime.now(UTC).date(), rows.dataset(dataset)
     found.check_day(today, run.op)
     first = today - timedelta(found.window_days or 0)
-    seen = _earlier_days(rows, dataset, run.load_id) if run.load_id else {}
+    earlier = _earlier_days(rows, dataset, run.load_id) if run.load_id else []
+    seen = {load.day: load.index for load in earlier if load.day}
+    if run.correct and op is None:
+        run = loading.keep_op(run, earlier)
 
     options = structs.replace(options, day_column=day_column)
     sources = open_sources(data, options, full=run.full or run.correct)
@@ -145,12 +150,11 @@ class _Label:
         )
 
 
-def _earlier_days(rows: RowsClient, dataset: str, load_id: str) -> dict[date, int]:
-    """The newest load of each day under this id. If a day has no lines now, it must lose them."""
+def _earlier_days(rows: RowsClient, dataset: str, load_id: str) -> list[Load]:
+    """The days' loads under this id, newest last. If a day has no lines now, it must lose them."""
     loads = rows.loads(dataset)
     _check_one_form([load for load in loads if load.id == load_id], load_id, "with one --day")
-    own = sorted(_days_of(loads, load_id), key=lambda load: load.index)
-    return {load.day: load.index for load in own if load.day}
+    return sorted(_days_of(loads, load_id), key=lambda load: load.index)
 
 
 def _days_of(loads: Sequence[Load], load_id: str) -> list[Load]:

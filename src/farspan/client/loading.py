@@ -31,8 +31,8 @@ SENDERS = 6
 QUEUED_BATCHES = 1024
 COMMIT_ATTEMPTS = 8  # each fails only if the site has dropped a staged batch since the last
 NO_ROWS = (
-    "this correction has an empty list, or a stream without rows, as one is that has been read "
-    "before; open its input again, or to take the rows back, pass an empty table"
+    "this correction has an empty list, or a stream without rows, which may have been read "
+    "before; open its input again, or to remove the load's rows, pass an empty table"
 )
 
 OnProgress: TypeAlias = Callable[[Literal["reading", "saving"], float], None]
@@ -109,7 +109,7 @@ def ingest(
     dataset: str,
     data: Any,
     *,
-    op: Op = "replace",
+    op: Op | None = None,
     day: date | str | None = None,
     as_of: date | str | None = None,
     any_day: bool = False,
@@ -129,6 +129,8 @@ def ingest(
     All of it is checked before any is sent, and all of it is committed at once, which also seals
     the label `seal`. After an error, the same call sends only the batches that the site lacks.
 
+    By default `op` is "replace", but a correction has that of the load which it corrects.
+
     The same lines under the same `load_id` are loaded once. Other lines are an error, unless
     `correct` puts them in the place of the first. An addition must have an id. Without one, every
     call that ends is a new load. `replay` says that it repeats a load which a restore has lost.
@@ -145,7 +147,7 @@ def ingest(
     site, and count once the dataset has the items.
     """
     run = Run(
-        op=op,
+        op="replace" if op is None else op,
         load_id=load_id,
         day=as_day(day, "the load's day"),
         as_of=as_day(as_of, "the export's day"),
@@ -157,14 +159,20 @@ def ingest(
         unknown_items=unknown_items,
     )
     declared = RowsClient(connection).dataset(dataset)
-    declared.check_day(run.day, op)
-    run = before_reading(RowsClient(connection, declared.meant), dataset, run)
+    declared.check_day(run.day, run.op)
+    if correct:
+        # Note the id's newest load before reading, so that this cannot undo one of newer files.
+        earlier = RowsClient(connection, declared.meant).loads(dataset, load_id)
+        run = replace(run, seen_index=max((load.index for load in earlier), default=0))
+        if not (op or earlier):
+            _check_no_erasure(RowsClient(connection, declared.meant), dataset, run)
+        run = run if op else keep_op(run, earlier)
 
     sources = open_checked(data, options, run)
     for reading in (chosen := readings(sources)):
         on_reading(reading)
     client, columns = columns_for(connection, declared, sources, options, run)
-    staged = Staged(sources, columns, op, key_prefix, partial(on_progress, "reading"))
+    staged = Staged(sources, columns, run.op, key_prefix, partial(on_progress, "reading"))
 
     if op == "erase":
         return replace(_erase(client, dataset, staged, run, on_progress), readings=chosen)
@@ -174,12 +182,27 @@ def ingest(
     return replace(loaded, readings=chosen, columns_added=added)
 
 
-def before_reading(client: RowsClient, dataset: str, run: Run) -> Run:
-    """Note the newest load of a correction's id, so that it cannot undo one of newer files."""
-    if not run.correct:
-        return run
-    indexes = (load.index for load in client.loads(dataset, run.load_id))
-    return replace(run, seen_index=max(indexes, default=0))
+def keep_op(correction: Run, earlier: Sequence[Load]) -> Run:
+    """The correction with the op of its id's last committed load, or else of its open one."""
+    original = max(earlier, key=lambda load: (load.committed, load.index), default=None)
+    if original is None or original.op != "add":
+        return correction
+    if correction.full:
+        raise Conflict(
+            f"load {correction.load_id} was an addition, which cannot be --full; "
+            "to put a full load in its place, pass --op replace"
+        )
+    return replace(correction, op="add")
+
+
+def _check_no_erasure(client: RowsClient, dataset: str, correction: Run) -> None:
+    """An erasure is no load, so its correction would save the rows that it means to erase."""
+    first = client.receipt(dataset, f"{correction.load_id}:0")
+    if first and first.op == "erase":
+        raise Conflict(
+            f"{correction.load_id} is the id of an erasure, which cannot be corrected; erase "
+            "further users with --op erase and a new id, or let some back with `rows readmit`"
+        )
 
 
 def open_checked(data: Any, options: ReadOptions, run: Run) -> list[Source]:

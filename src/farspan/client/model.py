@@ -121,7 +121,7 @@ class Model(FittedTransformer):
         return f"<Model {self.name} version {self.version}: {shape}>"
 
     def close(self) -> None:
-        """Let the site retire this version in due course."""
+        """Stop renewing the lease that keeps the site from deleting this version."""
         self._source.release()
 
     def __enter__(self) -> Self:
@@ -204,7 +204,7 @@ class Model(FittedTransformer):
             axes = Model.load(axes) if Path(axes).is_dir() else Axes.load(axes)
         if not isinstance(axes, Axes | Model):
             raise BadInput(
-                f"{axes!r} is no axes, model or path. A site soon drops old versions, so keep "
+                f"{axes!r} is not axes, a model or a path. A site soon drops old versions, so keep "
                 "`client.model(name, version).axes()` yourself"
             )
         aligned = Aligned(self, axes.axes() if isinstance(axes, Model) else axes)
@@ -242,10 +242,11 @@ class Model(FittedTransformer):
     def fraud_score(self, rows: Rows, *, pad: bool = False) -> Doubles:
         """How badly each row's items go together: about 1 for random items, and less for real ones.
 
-        It is 1, less the mean correlation between pairs of the row's known items, plus the share
-        of its items that are unknown or unresolved. A negative value turns its item's correlations
-        round. Busy users make all items correlate, so a row's product with the mean is held fixed.
-        Where real rows have many unresolved items too, those only count as uncorrelated.
+        It is 1, minus the mean correlation between pairs of the row's known items, plus the share
+        of its items that are unknown or unresolved. If an item's value is negative, its
+        correlations count with the opposite sign. Busy users make all items correlate, so the
+        correlations control for the row's dot product with the mean. If honest rows also have many
+        unresolved items, those count only as uncorrelated.
         """
         matrix = as_matrix(rows, self.names, allow_unknown=True, pad=pad)
         x, block = self._narrowed(matrix[:, : self.n_features_in_].sign())

@@ -34,7 +34,7 @@ def read_folder(folder: Path) -> tuple[LocalVersion, list[str] | None]:
         manifest, fields = read_manifest(folder)
         if VECTORS in fields:
             raise BadInput(
-                f"{folder} has item vectors, and no whole model; export the version again "
+                f"{folder} has item vectors, not a whole model; export the version again "
                 "without --aligned-to and --resolved-only"
             )
         files = fields.get(FILES) or os.listdir(folder)

@@ -18,6 +18,7 @@ import numpy as np
 from farspan.client.connection import LONGEST_PAUSE_S, Connection, url
 from farspan.client.items import SiteCatalogue
 from farspan.client.model import Model
+from farspan.client.package import check_full_package
 from farspan.client.rows import RowsClient
 from farspan.client.versions import PinnedVersion, VersionsClient
 from farspan.compatible import decode_answer
@@ -98,6 +99,7 @@ class ScoresClient:
         The rows are those of the version's own cut, or else the `current` ones, less erased keys.
         The folder appears whole, in place of earlier scores. Call again to resume after a failure.
         """
+        check_full_package("Client.scores.write")
         from farspan.client.score_folder import About, ScoreFolder
 
         _check_range("top", top, 0, MAX_PICKS)

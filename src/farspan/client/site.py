@@ -9,6 +9,7 @@ from farspan.client.connection import Connection
 from farspan.client.items import SiteCatalogue
 from farspan.client.jobs import JobsClient
 from farspan.client.model import Model
+from farspan.client.package import check_full_package
 from farspan.client.rows import RowsClient
 from farspan.client.scores import ScoresClient
 from farspan.client.versions import CACHE_BYTES, PinnedVersion, VersionsClient
@@ -19,7 +20,10 @@ if TYPE_CHECKING:
 
 
 class Client:
-    """Takes a profile file, by default `$FARSPAN_PROFILE`, or a `Connection`."""
+    """A program's access to its site: it loads rows, runs jobs and reads models.
+
+    `profile` is a profile file, by default `$FARSPAN_PROFILE`, or a `Connection`.
+    """
 
     def __init__(self, profile: str | Path | Connection | None = None) -> None:
         self.connection = profile if isinstance(profile, Connection) else Connection(profile)
@@ -39,6 +43,7 @@ class Client:
 
         With `day_column`, each day of its lines is a load, as `history.ingest_history` says.
         """
+        check_full_package("Client.ingest")
         from farspan.client.history import ingest_any
 
         return ingest_any(self.connection, dataset, data, **options)

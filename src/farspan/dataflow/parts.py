@@ -3,7 +3,9 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Sequence
+from copy import copy
 from functools import partial
+from itertools import starmap
 
 import numpy as np
 
@@ -11,6 +13,11 @@ from farspan.arrays import Array
 from farspan.concurrency import together
 from farspan.dataflow.limbs import add_limbs, from_limbs
 from farspan.dataflow.site import Arrays, Make, Site, Take, nothing, whole
+
+_HELD_PARTS = 3  # of a sum, that a task may wait for, and that it may hold before it adds them
+
+Add = Callable[[int, list[Arrays], Array | None], Array]
+"""The sum of some parts of a unit. If an earlier sum is given, they are added to that."""
 
 
 class Parts:
@@ -36,8 +43,8 @@ class Parts:
         self.name = name
         self._make = make
         self._bulk = bulk
-        self._at_once = len(holders) if task_bytes is None else site.fitting(task_bytes)
-        self._slots = asyncio.Semaphore(self._at_once)
+        at_once = len(holders) if task_bytes is None else site.fitting(task_bytes)
+        self._slots = asyncio.Semaphore(at_once)
         site.define(name, self.here)
 
     async def __call__(self, unit: int) -> Arrays:
@@ -57,12 +64,6 @@ class Parts:
         if self.missing():
             await self._site.shared.run(self.name, make_all, keep=False)
         return [await self.here(unit, take) for unit in self.units]
-
-    def lower_task_bytes(self, task_bytes: int) -> None:
-        """Make more parts at once, now that they have turned out to take less."""
-        while self._at_once < self._site.fitting(task_bytes):
-            self._at_once += 1
-            self._slots.release()
 
     def missing(self) -> list[int]:
         """This node's units that are not in its cache."""
@@ -90,30 +91,52 @@ def in_runs(
     nodes: Sequence[tuple[str, ...]],
     length: int,
     make: Callable[[list[int]], Awaitable[list[Arrays]]],
-) -> Callable[[int], Awaitable[list[Arrays]]]:
-    """Like `on_every_node` for each unit's `nodes`, but a holder asks for a run in one call."""
-    runs, fetched = dict[int, list[int]](), dict[int, list[Arrays]]()
+    add: Add,
+) -> Callable[[int], Awaitable[Callable[[], Array]]]:
+    """A function for a unit's holder, that gets the work to `add` up the parts of its `nodes`.
+
+    A holder asks for a run of units in one call. Each node's part may be as large as the sum, so
+    few calls are open at once, and the parts of many nodes are added as they come.
+    """
+    runs, fetched = dict[int, list[int]](), dict[int, Callable[[], Array]]()
     alike = defaultdict[object, list[int]](list)
     for unit, parties in enumerate(zip(holders, nodes, strict=True)):
         alike[parties].append(unit)
     for own in alike.values():
         for first in range(0, len(own), length):
             runs |= dict.fromkeys(run := own[first : first + length], run)
+    all_calls = asyncio.Semaphore(_HELD_PARTS * site.tasks)
+    share = max(1, _HELD_PARTS * site.tasks // max(map(len, nodes)))
+    calls_to = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(share))
 
     async def answer(first: int) -> Arrays:
         return [array for part in await make(runs[first]) for array in part]
 
     async def fetch(run: list[int]) -> None:
-        asked = nodes[run[0]]
-        turn = run[0] % len(asked)  # so that no node is always asked first
-        replies = await together(
-            site.ask(node, name, run[0]) for node in asked[turn:] + asked[:turn]
-        )
-        each = len(replies[0]) // len(run)
-        for place, unit in enumerate(run):
-            fetched[unit] = [reply[place * each :][:each] for reply in replies]
+        asked, replies, adding = nodes[run[0]], list[Arrays](), asyncio.Lock()
+        sums: list[Array | None] = [None] * len(run)
 
-    async def get(unit: int) -> list[Arrays]:
+        def added(place: int, earlier: Array | None) -> Array:
+            each = len(replies[0]) // len(run)
+            return add(run[place], [reply[place * each :][:each] for reply in replies], earlier)
+
+        def finished(place: int) -> Array:
+            return added(place, copy(sums[place]))
+
+        async def ask(node: str) -> None:
+            async with calls_to[node], all_calls:
+                reply = await site.ask(node, name, run[0])
+                async with adding:
+                    if len(replies) == _HELD_PARTS:
+                        sums[:] = await site.compute(lambda: [*starmap(added, enumerate(sums))])
+                        replies.clear()
+                    replies.append(reply)
+
+        turn = run[0] % len(asked)  # so that no node is always asked first
+        await together(map(ask, asked[turn:] + asked[:turn]))
+        fetched.update({unit: partial(finished, place) for place, unit in enumerate(run)})
+
+    async def get(unit: int) -> Callable[[], Array]:
         while unit not in fetched:
             await site.shared.run((name, runs[unit][0]), lambda: fetch(runs[unit]), keep=False)
         return fetched.pop(unit)

@@ -10,7 +10,7 @@ import asyncio
 from abc import ABC, abstractmethod
 from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable, Sequence
-from contextlib import nullcontext
+from contextlib import AbstractAsyncContextManager, nullcontext
 from typing import Any, NamedTuple, TypeVar, TypeVarTuple, cast
 
 import numpy as np
@@ -180,6 +180,13 @@ class Site(ABC):
     def fitting(self, task_bytes: int) -> int:
         """How many tasks of this size may run at once."""
         return max(1, min(self.tasks, self.work_bytes // max(task_bytes, 1)))
+
+    def claim(self, kind: Hashable, size_bytes: int) -> AbstractAsyncContextManager[None]:
+        """Hold memory for a task on a whole shard. One task of each kind never waits.
+
+        Shards can be large beside `work_bytes`, so the cache lends what it can spare.
+        """
+        return nullcontext()
 
     async def each(
         self, units: Iterable[Unit], work: Callable[[Unit], Awaitable[T]], at_once: int = 0

@@ -1,4 +1,4 @@
-"""What the exposure budget shows to clients and to other sites."""
+"""The types in which clients and other sites see the privacy budget."""
 
 from datetime import date
 
@@ -61,7 +61,7 @@ class Standing(Struct, frozen=True, kw_only=True):
         if self.shared_with:
             words += f" (with {', '.join(self.shared_with)})"
         if self.nights_left is None:
-            words += ", and the window renews it"
+            words += ", and freed as days leave the window"
         else:
             words += f", and {self.nights_left} night{'s' * (self.nights_left != 1)} left"
         return words + f" at {self.noise:.1f} times the usual noise" * (self.noise > 1)

@@ -1,4 +1,7 @@
-"""The entries of the site log that change the books. A field's default is an earlier release's."""
+"""The site log's entries that change the privacy budget.
+
+Each field's default gives the behaviour of the releases that lacked that field.
+"""
 
 from datetime import date
 

@@ -1,4 +1,4 @@
-"""Release 0.4.0 kept samples of rows, to find datasets with the same ones. Its log replays here."""
+"""Replays the log of release 0.4.0, which kept samples of rows to find datasets that share them."""
 
 from msgspec import Struct
 

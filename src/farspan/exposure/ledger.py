@@ -1,4 +1,4 @@
-"""The books of all datasets that share a site's limits. No I/O and no clock."""
+"""Enforces a site's limits over all datasets that share a budget. No I/O and no clock."""
 
 import math
 from collections import defaultdict
@@ -157,7 +157,7 @@ class Ledger:
         spent = f"{self.spent():.3g} of {limit.most:g}"
         if limit.whole:
             spent = f"epsilon {epsilon_of(self.spent(True)):.3g} of {epsilon_of(limit.most):g}"
-        kept = "" if warm else ", with the rest kept for warm nights"
+        kept = "" if warm else ", with the rest reserved for nightly jobs"
         wait = "Wait until days leave the window, or have" if self.window else "Have"
         apart = ""
         if others := self.others():
@@ -165,8 +165,8 @@ class Ledger:
             apart = ". If it has none of those datasets' users, see `farspan exposure separate`"
         return Refused(
             f"the dataset's exposure budget has no room for this job: {spent} is spent{kept}. "
-            f"More passes over the same rows could give some away. {wait} the site's admin accept "
-            f"that with `farspan exposure renew`{apart}"
+            f"Further jobs could reveal more about single rows. {wait} the site's admin accept "
+            f"that risk with `farspan exposure renew`{apart}"
         )
 
     def others(self) -> tuple[str, ...]:
@@ -190,6 +190,6 @@ def _check_allowance(bill: Bill, exposure: float, mu_squared: float) -> None:
     ):
         if not 0 <= amount <= most * SLACK - before:
             raise Refused(
-                f"a release of {name} {amount:.3g} would take the job over the "
+                f"a message with {name} {amount:.3g} would take the job over the "
                 f"{most:.3g} that it may spend of the exposure budget"
             )

@@ -1,4 +1,4 @@
-"""How much of what is left a job may spend, so that the nights last. No I/O and no clock."""
+"""Sets each job's allowance, so that the budget lasts for the nightly jobs. No I/O, no clock."""
 
 import math
 from collections.abc import Iterable

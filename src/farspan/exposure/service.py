@@ -1,4 +1,4 @@
-"""The exposure books in the site log."""
+"""Keeps the privacy budget in the site log, and serves the requests that change it."""
 
 import asyncio
 from collections.abc import Awaitable, Callable
@@ -97,7 +97,7 @@ class Budget:
         if self.enforced and not allowance.usual:
             raise Refused(
                 f"site {self._host.config.site} has become private since the job was planned, so "
-                "the job has no part of its exposure budget; submit it again"
+                "the job has no allowance from its exposure budget; submit it again"
             )
         bill = Bill(job, self._purpose(model, settings, start, cut), allowance)
         return partial(self._pay, bill, cut, repeat, restart)
@@ -113,7 +113,7 @@ class Budget:
         mu_squared: float,
     ) -> None:
         ledger = self._ledger(cut.dataset, cut)
-        window, days = ledger.window, self._rows.holdings(cut.dataset).days
+        window, days = ledger.window, self._rows.days(cut.dataset)
         limits = self._limits
         if not (bill.purpose.warm or restart):
             limits = [pacing.with_nights_kept(ledger, limit) for limit in limits]

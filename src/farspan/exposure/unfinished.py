@@ -1,7 +1,8 @@
-"""What a job that ended without a version has spent. No I/O and no clock.
+"""Settles what a job has spent if it ended without a version. No I/O and no clock.
 
-A site witnesses a release when it pays for its own part, so a job that ends early can leave one
-site ahead of its witnesses. Each site therefore reports what it paid, and all note the most.
+A site records the others' payment for a release only when it pays for its own part. If a job ends
+early, one site may therefore have paid more than the others have recorded. So each site reports
+what it paid, and all record the largest amount.
 """
 
 from collections.abc import Iterable

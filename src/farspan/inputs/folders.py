@@ -214,7 +214,7 @@ class Walker:
 
 def may_have_failed(folder: str) -> BadInput:
     return BadInput(
-        f"the folder {folder} has no files and no {SUCCESS}, as a failed export leaves; "
+        f"the folder {folder} has no files and no {SUCCESS}, so its export may have failed; "
         "write it again, or if it has no rows, remove it"
     )
 

@@ -221,9 +221,10 @@ def _by_order(
         spare = [at for at in spare if not _is(LINE_NUMBER, names[at]) and (at or names[at])]
     ids = [role for role in roles if role != "value"]
     if not ids:
-        for at in spare:
-            if at not in layout.not_values and not _is("id", names[at]):
-                raise _Doubt(f"{names[at]!r} may or may not be the value")
+        others = [names[at] for at in spare if at not in layout.not_values]
+        if doubtful := [repr(name) for name in others if not _is("id", name)]:
+            listed = doubtful if len(doubtful) <= 5 else [*doubtful[:4], "another column"]
+            raise _Doubt(f"{' or '.join(listed)} may or may not be the value")
         return {}
     if len(spare) != len(ids) or any(at in layout.partitions for at in spare):
         raise _Doubt(f"none has a known name for the {ids[0]}")

@@ -197,7 +197,9 @@ def _open_file(file: File, options: ReadOptions) -> Source:
     if not size_bytes and file.finished:  # Spark writes one for a task that had no rows
         return _no_rows(file.name)
     if not size_bytes:
-        raise BadInput(f"{file} is empty, as a failed export leaves; with no rows, keep its header")
+        raise BadInput(
+            f"{file} is empty, so its export may have failed; a table without rows needs a header"
+        )
     if not kind:
         raise BadInput(
             f"the name {file} does not show its format; give --format as one of "

@@ -125,9 +125,7 @@ def check_log(log: File, version: int) -> None:
     covered = max((each for each in checkpoints if each <= version), default=-1)
     for name, size in sorted(sizes.items()):
         if not size and re.fullmatch(COMMIT, name) and covered < int(name[:20]) <= version:
-            raise BadInput(
-                f"{log / name} is empty, as a crash of its writer leaves; write it again"
-            )
+            raise BadInput(f"{log / name} is empty, so its writer may have crashed; write it again")
         if re.fullmatch(COMMIT, final := _final_name(name) or "") and int(final[:20]) > version:
             raise _unfinished(log, name)
 

@@ -49,7 +49,9 @@ class Admission:
                     home, SUBMIT, submission, job=submission.job, timeout_s=timeout_s
                 )
             except Unavailable as error:
-                raise Unavailable(f"the model's home, site {home}, is away: {error}") from error
+                raise Unavailable(
+                    f"the model's home, site {home}, is unreachable: {error}"
+                ) from error
             if not await site.until(lambda: site.state.find(submission.job), JOIN_WAIT_S):
                 raise Unavailable(f"site {home} took job {submission.job}, but has not sent it yet")
 

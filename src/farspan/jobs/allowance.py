@@ -58,7 +58,7 @@ async def note_spent(site: SiteServices, job: Job) -> None:
 def check_remembered(site: SiteServices, job: Job) -> None:
     """A site that began a private job anew would send other messages than those it forgot."""
     if site.engine.budget.enforced and _is_forgotten(site, job):
-        raise Refused(f"site {site.name} has lost its past during the job; submit a new job")
+        raise Refused(f"site {site.name} has lost its state during the job; submit a new job")
 
 
 def _is_forgotten(site: SiteServices, job: Job) -> bool:

@@ -40,13 +40,19 @@ class _Dense(NamedTuple):
     of_row: int
     of_column: int
 
+    def bytes(self, rows: int, columns: int, directions: int) -> int:
+        return directions * (self.of_row * rows + self.of_column * columns)
+
 
 # Of a cold job, and of a warm one.
 _OPEN_DENSE = _Dense(28, 20), _Dense(18, 18)
-_PRIVATE_DENSE = _Dense(32, 44), _Dense(20, 18)
+_PRIVATE_DENSE = _Dense(32, 44), _Dense(20, 23)
 _PRIVATE_RARE_DENSE = _Dense(32, 24), _Dense(20, 9)  # its rounds leave out the rare items
 _COMMON_PICKS = 100  # for each item, below which many are rare
-_LEAST_DENSE = _Dense(8, 4)
+# For each component. An open job with few items in use makes no passes, and a private one may leave
+# nearly all items out of them.
+_LEAST_OPEN_DENSE = _Dense(4, 4)
+_LEAST_PRIVATE_DENSE = _Dense(12, 0)
 _LEAST_SHARE = 0.8  # of the entries that a rounded sample has shown
 
 
@@ -69,14 +75,17 @@ def _tightest(
     job: Demand, size: Size, rooms: Sequence[Room], private: bool, copies: int
 ) -> Footprint:
     layout = Layout(job.columns, job.k, job.settings, job.k * job.warm)
-    shape, threads = Shape.of(layout), sum(room.threads for room in rooms)
+    shape, threads = Shape.of(layout, private), sum(room.threads for room in rooms)
     least = size._replace(entries=int(_LEAST_SHARE * size.entries))
     common = size.entries >= _COMMON_PICKS * job.columns
     private_dense = _PRIVATE_DENSE if common else _PRIVATE_RARE_DENSE
     dense = (private_dense if private else _OPEN_DENSE)[job.warm]
     tile_bytes = _tile_bytes(layout, size, job.weighting)
-    usual_bytes = tile_bytes + _tally_bytes(layout, size) + _dense_bytes(layout, size, dense)
-    least_cached_bytes = int(_LEAST_SHARE * tile_bytes) + _dense_bytes(layout, size, _LEAST_DENSE)
+    dense_bytes = dense.bytes(size.rows, job.columns, min(job.columns, layout.width))
+    usual_bytes = tile_bytes + _tally_bytes(layout, size) + dense_bytes
+    least_dense = _LEAST_PRIVATE_DENSE if private else _LEAST_OPEN_DENSE
+    least_dense_bytes = least_dense.bytes(size.rows, job.columns, job.k)
+    least_cached_bytes = int(_LEAST_SHARE * (tile_bytes + least_dense_bytes))
     real = size.value_bytes == FLOAT_BYTES
     build_bytes = BUILD_BYTES_PER_ENTRY if real else _BUILD_BYTES_OF_COUNTS
     shards = shard_count(size.rows, int(size.entries / _LEAST_SHARE), job.columns)  # at most
@@ -85,7 +94,7 @@ def _tightest(
     message_bytes = MIN_COPIES * job.message_bytes // len(rooms)
 
     def of_node(room: Room) -> Footprint:
-        kept_bytes = divide(room.budget_bytes, room.threads, *shape).kept_bytes
+        kept_bytes = divide(room.budget_bytes, room.threads, shape).kept_bytes
         own_bytes = usual_bytes * room.threads // threads
         spill_bytes = max(0, own_bytes - kept_bytes)
         least_spill_bytes = max(0, least_cached_bytes * room.threads // threads - kept_bytes)
@@ -108,15 +117,16 @@ def _tightest(
     return min(map(of_node, rooms), key=margin)
 
 
-def _is_crowded(layout: Layout, size: Size) -> bool:
-    shards = shard_count(size.rows, size.entries, layout.columns)
-    return suits(size.rows // shards, layout.columns, size.entries // shards)
+def is_crowded(rows: int, entries: int, columns: int) -> bool:
+    """Whether an average shard of a site gets the crowded layout, and not the thin one."""
+    shards = shard_count(rows, entries, columns)
+    return suits(rows // shards, columns, entries // shards)
 
 
 def _tile_bytes(layout: Layout, size: Size, weighting: Weighting) -> int:
     """A second copy is made of thin shards, and for strips that are narrower than a tile."""
     rows, entries, value_bytes = size
-    if not _is_crowded(layout, size):
+    if not is_crowded(rows, entries, layout.columns):
         weighted = {"raw": value_bytes, "binary": 0, "log1p": FLOAT_BYTES * bool(value_bytes)}
         return 2 * (_THIN_PLACE_BYTES + weighted[weighting.values]) * entries
     coded_bytes = _COUNT_BYTES if 0 < value_bytes < FLOAT_BYTES else value_bytes
@@ -125,12 +135,8 @@ def _tile_bytes(layout: Layout, size: Size, weighting: Weighting) -> int:
 
 
 def _tally_bytes(layout: Layout, size: Size) -> int:
-    if not size.value_bytes or (size.value_bytes < FLOAT_BYTES and _is_crowded(layout, size)):
+    crowded = is_crowded(size.rows, size.entries, layout.columns)
+    if not size.value_bytes or (size.value_bytes < FLOAT_BYTES and crowded):
         return 0
     shards = shard_count(size.rows, size.entries, layout.columns)
     return min(_TALLY_BYTES * layout.columns * shards, _LOOSE_TALLY_BYTES * size.entries)
-
-
-def _dense_bytes(layout: Layout, size: Size, dense: _Dense) -> int:
-    direction_bytes = dense.of_row * size.rows + dense.of_column * layout.columns
-    return min(layout.columns, layout.width) * direction_bytes

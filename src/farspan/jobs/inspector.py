@@ -115,9 +115,7 @@ class Inspector:
         site, log = self._site.name, self._site.host.log
         for node in log.members():
             if trouble := _trouble_of(node, checkups.get(node), node in log.live()):
-                advice = (
-                    "Other nodes take its work while most of them are well. Mend or replace it."
-                )
+                advice = "Other nodes take its work while most of them are well. Fix or replace it."
                 yield Finding("node", f"{site}/{node}", f"at site {site}, {trouble}", advice)
         for a, b in parted(checkups):
             cause = f"at site {site}, nodes {a} and {b} are up, but their link is cut"

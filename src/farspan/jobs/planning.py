@@ -27,16 +27,32 @@ COMMIT_TRIPS = 2  # that no site's timeline shows
 
 
 class Precedent(NamedTuple):
-    """What the last job of the same kind took. It predicts the next better than any constant."""
+    """What a job with the same settings took. It shows the pace of these machines."""
 
     version: int
     rounds: int
     bytes_per_column: float
     wall_s: float  # of this site's timeline
     work_s: float  # the same, less its waits for other sites
+    warm: bool = False
+    size: float = 1.0  # its rows over the present ones
 
     def amend(self, expected: Estimate, columns: int) -> Estimate:
-        return replace(expected, bytes=round(self.bytes_per_column * columns), rounds=self.rounds)
+        sent_bytes = round(self.bytes_per_column * columns)
+        return replace(expected, bytes=sent_bytes, rounds=self.rounds, warm=self.warm)
+
+    def capacity(self, now: Capacity) -> Capacity:
+        return replace(now, rows=int(self.size * now.rows), entries=int(self.size * now.entries))
+
+    def slowdown(self, model: CostModel, coordinator: str, shares: Shares) -> float:
+        """Its time of computing, over what a model of it says.
+
+        What the links do not explain, it spent working or waiting for a slower site. They may have
+        slowed since, so its own work is the least.
+        """
+        whole_s = self.wall_s + COMMIT_TRIPS * model.network.longest_trip_s()
+        least = self.work_s / model.compute_s(coordinator, shares)
+        return max(least, model.slowdown_for(coordinator, shares, whole_s))
 
 
 def parts_of(shares: dict[str, int]) -> Shares:
@@ -136,22 +152,26 @@ def predict(
     """What a job would take if it were submitted now."""
     model = CostModel(capacities, columns, k, request.settings, expected)
     coordinator, shares = place(model, request.coordinator)
-    waits_s = model.waits_s(coordinator, parts_of(shares))
-    compute_s = model.compute_s(coordinator, parts_of(shares))
-    if precedent:  # what the links do not explain, it spent working or waiting for a slower site
-        whole_s = precedent.wall_s + COMMIT_TRIPS * model.network.longest_trip_s()
-        compute_s = max(precedent.work_s, whole_s - waits_s)
+    parts, slowdown = parts_of(shares), 1.0
+    if precedent:
+        then = {site: precedent.capacity(now) for site, now in capacities.items()}
+        past = CostModel(
+            then, columns, k, request.settings, precedent.amend(model.estimate, columns)
+        )
+        slowdown = precedent.slowdown(past, coordinator, parts)
     needs = {site: c.footprint for site, c in capacities.items() if c.footprint}
     fits = all(need.fits for need in needs.values())
     return Prediction(
-        based_on_version=precedent.version if precedent else None,
+        based_on_version=precedent.version
+        if precedent and precedent.warm == model.estimate.warm
+        else None,
         coordinator=coordinator,
         shares=shares,
         columns=columns,
         rounds=model.estimate.rounds,
-        seconds=waits_s + compute_s,
-        link_seconds=waits_s,
-        compute_seconds=compute_s,
+        seconds=model.seconds(coordinator, parts, slowdown),
+        link_seconds=model.waits_s(coordinator, parts),
+        compute_seconds=slowdown * model.compute_s(coordinator, parts),
         wan_bytes=model.estimate.bytes,
         cap_bytes=cap_bytes,
         node_memory_bytes={site: need.memory_bytes for site, need in needs.items()},

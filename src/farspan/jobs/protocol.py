@@ -122,6 +122,7 @@ class Capacity(Struct, frozen=True, kw_only=True):
     nodes: Annotated[int, Meta(ge=1)]
     threads: Annotated[int, Meta(ge=1)]  # of all its nodes
     speed: Positive  # of an average thread, lately
+    wide_vectors: bool = False  # whether its leader has AVX-512, which the speed does not show
     hardware: Hardware | None = None  # of all its nodes
     memory_bytes: Count  # the budget of its smallest node
     rows: Count

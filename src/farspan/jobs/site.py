@@ -21,6 +21,7 @@ from farspan.jobs.commands import Command
 from farspan.jobs.protocol import Capacity, Link
 from farspan.jobs.state import Closing, Delivery, Jobs, topic
 from farspan.jobs.transitions import apply
+from farspan.kernels.dots import REGISTER_BYTES
 from farspan.rows.service import RowService
 from farspan.runtime.order import Order, Progress
 from farspan.sitelog.api import Hardware
@@ -301,6 +302,7 @@ class SiteServices:
             nodes=len(nodes),
             threads=sum(node.threads for node in nodes),
             speed=statistics.fmean([n.speed for n in nodes], [n.threads for n in nodes]),
+            wide_vectors=REGISTER_BYTES == 64,
             hardware=_pooled([node.hardware for node in nodes if node.hardware]),
             memory_bytes=min(node.memory_bytes for node in nodes),
             rows=coarse(rows),

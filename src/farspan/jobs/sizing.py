@@ -23,6 +23,12 @@ from farspan.versions.api import Manifest
 
 SURVEY_TIMEOUT_S = 20.0  # a site reads a sample of its rows
 MEASURE_LINKS_S = 4.0
+SAME_SIZE = 1.2  # the factor within which a rounded sample cannot tell two counts of rows apart
+
+
+def _likely(coarse: Capacity) -> Capacity:
+    rows, entries = (round(count / COARSENESS) for count in (coarse.rows, coarse.entries))
+    return replace(coarse, rows=rows, entries=entries)
 
 
 class Sizing:
@@ -41,7 +47,8 @@ class Sizing:
         known = {s: c for s, c in site.state.capacities.items() if s in site.peers}
         dataset = site.state.model(request.model).spec.dataset
         alike = {s: c for s, c in known.items() if not c.exposure or c.exposure.dataset == dataset}
-        sizes = alike | {site.name: site.capacity(dataset)} if request.cap_bytes else None
+        must_look = request.cap_bytes and not self._precedent(request, warm)
+        sizes = alike | {site.name: site.capacity(dataset)} if must_look else None
         expected = await self._expect(request, warm, sizes)
         return expected.bytes, self._cap_bytes(request, expected)
 
@@ -56,8 +63,12 @@ class Sizing:
         await site.propose(Measured(capacities))
         expected = await self._expect(request, warm, capacities)
         columns, cap_bytes = self._shape(request)[0], self._cap_bytes(request, expected)
-        precedent = self._precedent(request, warm)
-        prediction = predict(request, spec.k, columns, capacities, cap_bytes, precedent, expected)
+        sizes = {name: _likely(each) for name, each in capacities.items()}
+        rows = (
+            sum(each.rows for each in sizes.values()) if all(c.footprint for c in found) else None
+        )
+        precedent = self._precedent(request, warm, rows) or self._precedent(request, not warm, rows)
+        prediction = predict(request, spec.k, columns, sizes, cap_bytes, precedent, expected)
         nightly = min((each.nightly for each in prediction.exposure.values()), default=0.0)
         return replace(prediction, forecast=self._night(request, nightly) if warm else None)
 
@@ -92,7 +103,7 @@ class Sizing:
         """Without `sizes`, no rows are read. Sites that they lack are taken to be like the rest."""
         site, data = self._site, None
         precedent = self._precedent(request, warm)
-        if sizes and not precedent:
+        if sizes:
             spec, parts = site.state.model(request.model).spec, sizes.values()
             scale = len(site.sites) / len(sizes)
             data = Data(
@@ -106,8 +117,13 @@ class Sizing:
         expected = estimate(columns, k, sites, request.settings, warm, data)
         return precedent.amend(expected, columns) if precedent else expected
 
-    def _precedent(self, request: JobRequest, warm: bool) -> Precedent | None:
-        """The newest version here that a job like this one made, among the same sites."""
+    def _precedent(
+        self, request: JobRequest, warm: bool, rows: int | None = None
+    ) -> Precedent | None:
+        """The newest version here that a job like this one made, among the same sites.
+
+        `rows` are those of all sites now, if they are known.
+        """
         site = self._site
 
         def alike(old: Manifest) -> bool:
@@ -129,7 +145,11 @@ class Sizing:
                 wall_s = sum(each.wall_s - each.critical_path_s.get(REPLAY, 0) for each in phases)
                 work_s = max(0.0, wall_s - sum(each.links_s for each in phases))
                 per_column = last.wan_bytes / last.solution.columns
-                return Precedent(last.version, last.solution.rounds, per_column, wall_s, work_s)
+                size = last.solution.rows / rows if rows else 1.0
+                size = 1.0 if 1 / SAME_SIZE < size < SAME_SIZE else size
+                return Precedent(
+                    last.version, last.solution.rounds, per_column, wall_s, work_s, warm, size
+                )
         return None
 
     async def _survey(self, where: str, survey: Survey) -> Capacity:

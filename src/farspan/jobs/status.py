@@ -22,7 +22,9 @@ def status_of(
     """Without `participant`, it lacks only the progress and whom the job waits for."""
     definition, name, account = job.definition, job.definition.job, _account(site, job)
     state = _state(site, job, participant, decider)
-    version = definition.model_name, definition.version
+    model, version = definition.model_name, definition.version
+    held_back = site.versions.unserved(model, version) if state == "committed" else []
+    latest = site.versions.latest(model) if held_back else None
     # The meter runs on while the account itself is delivered, which the account has paid for.
     sent = account.link_bytes.get(site.name, {}) if account else site.border.sent_bytes(name)
     return JobStatus(
@@ -34,7 +36,8 @@ def status_of(
         parent=definition.parent,
         state=state,
         reason=DELETED if state == "deleted" else job.outcome.reason if job.outcome else None,
-        held_back=site.versions.unserved(*version) if state == "committed" else [],
+        held_back=held_back,
+        superseded_by=latest if latest and latest > version else None,
         forecast=job.outcome.forecast if job.outcome else None,
         submitted_us=job.submitted_us,
         deadline_us=job.deadline_us,

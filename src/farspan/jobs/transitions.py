@@ -310,7 +310,7 @@ def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
     if len(state.open) >= MAX_OPEN:
         raise NotReady(
             f"site {model.home} has {MAX_OPEN} jobs whose ending some site has yet to hear, which "
-            "is the limit; `farspan status` names the site that is away"
+            "is the limit; `farspan status` names the site that is unreachable"
         )
     number = 0  # a forecast makes no version
     if not submission.request.forecast:

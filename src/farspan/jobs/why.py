@@ -26,7 +26,7 @@ def explain(
     if not status.ended:
         findings += [*_relayed_links(seen), *_slow_links(seen)]
     if status.reason:
-        advice = "Nothing was published. Mend the cause, and submit a job with a new id."
+        advice = "Nothing was published. Fix the cause, and submit a job with a new id."
         findings.append(Finding("ending", status.home, status.reason, advice))
     if status.state == "queued":
         cause = f"site {status.home} already runs {MAX_RUNNING} jobs, which is the limit"

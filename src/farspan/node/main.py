@@ -40,6 +40,7 @@ def main(arguments: list[str] | None = None) -> NoReturn:
     logs.configure(options.site, options.node)
     try:
         config = load_node(options.config, options.site, options.node, options.zone)
+        logger.info("loading kernels, which the first start of a release has to compile")
         warm.compile_all()
         tune_process()
         with folder.claimed(config):

@@ -23,6 +23,7 @@ from farspan.node.folder import check_label
 from farspan.node.status_problems import CERTIFICATE_NOTICE_DAYS, DAY_S, LOW_DISK_BYTES
 from farspan.transport.identity import ROTATE_ADVICE, Identity
 from farspan.transport.sockets import CONNECT_TIMEOUT_S, has_bbr, listen
+from farspan.units import describe_count
 
 SLOW_SYNC_S = 0.1
 CLOCK_WARNING_S = 3.0
@@ -117,7 +118,7 @@ def _disk(config: NodeConfig) -> Finding:
 
 def _machine(config: NodeConfig) -> Finding:
     detail = (
-        f"{config.threads} threads on {usable_cores()} cores; a budget of "
+        f"{describe_count(config.threads, 'thread')} on {usable_cores()} cores; a budget of "
         f"{config.memory_bytes / 1e9:.1f} GB out of {machine_memory_bytes() / 1e9:.1f} GB"
     )
     if config.memory_bytes > machine_memory_bytes():

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from farspan.border.frames import OTHER_PROTOCOL
 from farspan.jobs.api import NOTICED_WAIT_S, iso_time, loss_finding
 from farspan.jobs.checkup import parted
 from farspan.node.status_api import NodeStatus, Problem, SiteStatus
@@ -100,7 +101,7 @@ def _of_node(status: SiteStatus, node: NodeStatus) -> Iterator[Problem]:
     if health.trouble and status.leader:
         yield warning(f"is not ready: {health.trouble}", "Its log has the details.")
     if health.device_trouble:
-        advice = "Its results are the same. Mend the cause, and restart it."
+        advice = "Its results are the same. Fix the cause, and restart it."
         yield warning(f"uses its CPU in place of a GPU: {health.device_trouble}", advice)
     if health.free_disk_bytes < LOW_DISK_BYTES:
         free_mib = health.free_disk_bytes // 2**20
@@ -125,7 +126,7 @@ def _of_disks(status: SiteStatus) -> Iterator[Problem]:
                 "critical" if hangs and _needed(status, node.node) else "warning",
                 f"{status.site}/{node.node}",
                 f"node {node.node} {trouble}",
-                "Free some space, or mend its disk. Stopping it hands its work to the others.",
+                "Free some space, or repair its disk. Stopping it hands its work to the others.",
             )
     writing = [node for node in answering if node.node not in failing]
     keepers, kept = (sum(n.role != "follower" for n in each) for each in (status.nodes, writing))
@@ -135,7 +136,7 @@ def _of_disks(status: SiteStatus) -> Iterator[Problem]:
         cause = (
             f"too few nodes of site {status.site} can write, so it saves no rows and runs no jobs"
         )
-        advice = f"Mend the disks of {', '.join(sorted(failing))}."
+        advice = f"Repair the disks of {', '.join(sorted(failing))}."
         yield Problem("critical", status.site, cause, advice)
 
 
@@ -158,21 +159,26 @@ def _needed(status: SiteStatus, *nodes: str) -> bool:
 def _of_links(status: SiteStatus) -> Iterator[Problem]:
     working = any(not job.ended for job in status.jobs)
     links = status.links
-    if len(links) > 1 and all(link.reachable is False for link in links.values()):
+    down = {peer for peer, link in links.items() if link.reachable is False}
+    other_release = {peer for peer in down if OTHER_PROTOCOL in (links[peer].problem or "")}
+    if len(down) == len(links) > 1 and not other_release:
         cause = f"site {status.site} reaches none of {', '.join(links)}, so it is cut off"
         advice = "Every job waits for it, and its versions grow old. Check its uplink and firewall."
         yield Problem("critical", status.site, cause, advice)
         return
     for peer, link in links.items():
         subject = f"{status.site}->{peer}"
-        if link.reachable is False:
-            cause = f"site {peer} is unreachable ({link.problem or 'no answer'})"
-            advice = "Jobs wait for it. Run `farspan status` there, and check the route."
-            yield Problem(
-                "critical" if working or len(links) == 1 else "warning", subject, cause, advice
-            )
+        if peer in down:
+            if peer in other_release:
+                cause = f"site {peer} is unreachable, since it runs another release of farspan"
+                advice = "Jobs wait until all sites have installed one release, and restarted."
+            else:
+                cause = f"site {peer} is unreachable ({link.problem or 'no answer'})"
+                advice = "Jobs wait for it. Run `farspan status` there, and check the route."
+            grave = working or len(down) == len(links)
+            yield Problem("critical" if grave else "warning", subject, cause, advice)
         elif link.via:
-            cause = f"the link to site {peer} is cut or thin, so {', '.join(link.via)} relay it"
+            cause = f"the link to site {peer} is cut or slow, so {', '.join(link.via)} relay it"
             yield Problem("warning", subject, cause, "Jobs send more bytes. Check the route.")
         elif link.clock_offset_s and abs(link.clock_offset_s) > CLOCK_NOTICE_S:
             cause = f"the clock of site {peer} is {link.clock_offset_s:+.0f} s from this site's"
@@ -190,7 +196,7 @@ def _of_survival(status: SiteStatus) -> Iterator[Problem]:
     if count := survival.short_of_copies:
         causes.append(f"has {count} files with too few copies, or in too few zones")
     if causes:
-        advice = "It makes that good by itself once its nodes are up. Stop no others until then."
+        advice = "It repairs that by itself once its nodes are up. Stop no others until then."
         yield Problem("warning", status.site, f"site {status.site} {'; it '.join(causes)}", advice)
 
 
@@ -260,7 +266,7 @@ def _of_jobs(status: SiteStatus) -> Iterator[Problem]:
     for model, last in status.setbacks.items():
         cause = f"the last job of model {model} published nothing"
         if last:
-            advice = "Mend that, and submit a new job."
+            advice = "Fix that, and submit a new job."
             yield Problem("warning", f"job {last.job}", f"{cause}: {last.reason}", advice)
         else:
             yield Problem("warning", f"model {model}", cause, "Submit a new job.")

@@ -68,7 +68,7 @@ def render(model: Model, top: int = 8, history: Sequence[VersionSummary] = ()) -
 
 
 _SHARES = (
-    "What is still to gain, and privacy's cost, are estimated shares of the variance that exact "
+    "What is still to gain, and the privacy cost, are estimated shares of the variance that exact "
     "PCA would capture with as many components. They are not shares of the rows or the items."
 )
 _DRIFT = (
@@ -76,8 +76,8 @@ _DRIFT = (
     "earlier version. Components that only swap places have large angles, but add little drift."
 )
 _NOISY = (
-    "Each round's figure has privacy's noise in it, so it may rise. Only the last was checked, and "
-    "a round that seems better than the last is drawn level with it."
+    "Each round's figure includes the privacy noise, so it may rise. Only the last was checked, "
+    "and a round that seems better than the last is drawn level with it."
 )
 _TIMES = (
     "Each phase's seconds are split by what the job was waiting for, as on the status page. "
@@ -122,7 +122,7 @@ def _facts(model: Model) -> str:
         "Components": f"{solution.k}",
         "Variance captured": f"{model.explained_variance_ratio_.sum():.2%}",
         "Still to gain by more rounds": _share(quality.missed_estimate),
-        "Privacy's cost": _share(quality.privacy_cost + quality.shield_cost),
+        "Privacy cost": _share(quality.privacy_cost + quality.shield_cost),
         "Rounds": f"{solution.rounds}",
         "Submit to readable": unknown if manifest.seconds is None else f"{manifest.seconds:,.1f} s",
         "Between sites": unknown if manifest.wan_bytes is None else decimal(manifest.wan_bytes),

@@ -1,5 +1,7 @@
 """What a site stores of a dataset, how safely, and how far its erasures have come."""
 
+from collections import Counter
+
 from farspan.rows.api import Erasure, Holdings, Seal
 from farspan.rows.state import Ledger, Purge
 from farspan.rows.storage.store import Store
@@ -14,8 +16,10 @@ def holdings_of(store: Store, ledger: Ledger) -> Holdings:
     files = [state.files[file] for file in [*ledger.segments, *pieces]]
     traces = (state.files[file] for file in ledger.archives)  # no job needs a lost one
     files += [file for file in traces if file.intact_on(live)]
-    holders = [file.intact_on(live) for file in files]
-    lost = losses.unreadable(state, ledger.segments, live)
+    placed = Counter(tuple(f.intact_on(live) if f.damaged else f.copies) for f in files)
+    holders = [(live.intersection(nodes), count) for nodes, count in placed.items()]
+    is_safe, unreadable = log.placement().is_safe, sum(n for nodes, n in holders if not nodes)
+    lost = losses.unreadable(state, ledger.segments, live) if unreadable else []
     wanted, enough = losses.to_send(state, ledger, lost)
     return Holdings(
         ledger.dataset,
@@ -23,8 +27,8 @@ def holdings_of(store: Store, ledger: Ledger) -> Holdings:
         last_receipt_index=next((r.index for r in reversed(ledger.receipts.values())), 0),
         segments=len(ledger.segments),
         stored_bytes=sum(file.size_bytes for file in files),
-        short_of_copies=len(files) - sum(map(log.placement().is_safe, holders)),
-        unreadable=holders.count([]),
+        short_of_copies=sum(count for nodes, count in holders if not is_safe(nodes)),
+        unreadable=unreadable,
         history_from_us=ledger.horizon_us,
         seals=[Seal(name, *seal) for seal in ledger.seals.items() if ledger.is_sealed(seal[0])],
         erasures=[_progress(store, *purge) for purge in ledger.purges.items()],

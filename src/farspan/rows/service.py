@@ -384,6 +384,10 @@ class RowService:
         """How many files of rows or item names still have a copy on this node."""
         return sum(node in file.copies for file in self.store.state.files.values())
 
+    def days(self, dataset: str) -> list[date]:
+        """Those that have rows, in order."""
+        return sorted(filter(None, self._ledger(dataset).days()))
+
     def holdings(self, dataset: str) -> Holdings:
         """What the site stores of a dataset, how safely, and how far its erasures have come."""
         return holdings_of(self.store, self._ledger(dataset))

@@ -3,15 +3,18 @@
 `invariants` says what holds of it after every entry.
 """
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from datetime import date, timedelta
+from functools import cached_property
+from operator import attrgetter
 
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from farspan.errors import BadInput, Conflict, NotFound, NotReady, Refused
+from farspan.errors import BadInput, Conflict, NotFound, NotReady, Refused, Unavailable
 from farspan.rows.api import BUCKETS, BlockingRow, Dataset, Load, Meant, Quarantine, Receipt
 from farspan.rows.legacy.state import FormerLedger, FormerRemains
+from farspan.rows.spans import SpanIndex
 from farspan.specs import Cut
 from farspan.steady import Instant, Moment
 
@@ -60,6 +63,11 @@ class Segment(Struct):
 
     def has_stamps(self, first_us: int, last_us: int) -> bool:
         return self.first_us <= last_us and first_us <= self.last_us
+
+
+Vintage = tuple[date | None, int, int]
+vintage_of: Callable[[Segment], Vintage] = attrgetter("day", "first_us", "last_us")
+"""All that decides which cuts read a segment."""
 
 
 class Piece(Struct, frozen=True):
@@ -179,7 +187,7 @@ class Stamp(Struct, frozen=True, array_like=True):
         return self.site_us or self.time_us
 
 
-class Ledger(FormerLedger, Struct):
+class Ledger(FormerLedger, Struct, dict=True):
     """All that a site knows of one dataset."""
 
     dataset: Dataset
@@ -218,6 +226,21 @@ class Ledger(FormerLedger, Struct):
     retired: list[Retirement] = []  # oldest first, while their rows may be stored
     bars: list[Bar] = []  # oldest first, and kept for good
 
+    @cached_property
+    def _spans(self) -> SpanIndex:
+        return SpanIndex()
+
+    def segments_in(self, start: int, stop: int) -> dict[str, Segment]:
+        """Those that overlap a range of slots."""
+        if stop - start == BUCKETS * BUCKET_SLOTS:
+            return self.segments
+        return self._spans.overlapping(self.segments, start, stop)
+
+    def by_vintage(self) -> dict[Vintage, Segment]:
+        """One segment of each. All of a load's have the same, so these are few."""
+        parts = self.segments.values()
+        return dict(zip(map(vintage_of, parts), parts, strict=True))
+
     def digest_at(self, columns: int) -> str | None:
         """Of the catalogue, if it ever had this many items."""
         return next((piece.digest for piece in self.pieces if piece.stop == columns), None)
@@ -236,6 +259,11 @@ class Ledger(FormerLedger, Struct):
         """For a change that was checked against the dataset before its entry."""
         if generation not in (None, self.dataset.generation):
             raise _declared_anew(self.dataset.name)
+
+    def check_no_step_since(self, steps: int, generation: int) -> None:
+        """For a compaction that was planned with these."""
+        if (self.steps, self.dataset.generation) != (steps, generation):
+            raise Unavailable(f"another compaction of dataset {self.dataset.name} came first")
 
     @property
     def has_waiting(self) -> bool:

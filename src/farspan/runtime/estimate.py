@@ -1,29 +1,34 @@
 """Predicts a job's rounds and inter-site bytes. journal/job-planning.md has the errors."""
 
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
 
-from farspan.algorithm.layout import SCOUTS, Layout
+from farspan.algorithm.layout import SCOUTS, Layout, Slope
 from farspan.arrays import Array
 from farspan.runtime.popularity import Popularity
 from farspan.specs import LONG_ROW, SolverSettings
 
 _USUAL_PICKS, _USUAL_ROW = 100, 100  # entries in a column and in a row, where no rows were seen
+_FLAT_EVENNESS = 0.9  # of the items, from which the spectrum is taken to be flat
 _CALLS_BYTES = 30_000  # for each other site
 _MASKED_BYTES, _MOST_MASKED = 3, 48  # per value, up and down; and passes
 
 # Of an open job. Bits are for each value and exchange, up and down.
 _EXACT_BITS = {"float32": 64.0, "textbook": 128.0}
 _TEXTBOOK_ROUNDS = 30
-_COLD_ROUNDS = (0.7, 1.0), (3.2, 5.0)  # some evennesses, and the rounds at each
-_WARM_ROUNDS = 1.65  # the second steps only some directions
+_COLD_ROUNDS = 3.3, 6.0  # with a usual spectrum, and with a flat one
+_WARM_ROUNDS = 1.8, 3.3  # the same; the last steps only some directions
 _FAINT = 0.01  # of the mean square, below which an item takes no bits
 _CODED_BITS = {True: 1.95, False: 1.25}  # for each bit above that, by `Layout.small`
 
 # Of a private job. Its loudness is the noise at a sigma of 1, over what the components hold.
-_PRIVATE_ROUNDS = (-5, -3, -1.5, -0.6), (4, 12, 12, 6)  # its common logarithms, and a first job's
+_PRIVATE_ROUNDS = (-5, -3.5, -0.5, -0.1), (4, 8, 10.5, 8)  # its logarithms, and a cold job's
+_FLAT_ROUNDS = 2  # more, if the spectrum is flat and the noise is under what the components hold
+_LEAPING_ROUNDS = 5  # at most, of a large job with neither trouble
+_LARGE_COLD_BITS = 0.75  # over the usual, since its first passes have no masks
 _LOUD, _LOUD_SPARES = 0.1, 2  # from which a job keeps few spares, and makes no search
 _LEAST_HELD = 0.1  # by the components, of the variance of long rows
 OPENING_PASSES = 2, 1  # before its rounds, cold and warm
@@ -53,12 +58,14 @@ class Estimate(Struct, frozen=True):
     warm: bool = False
     private: bool = False
     crossing: float = 1.0  # the share of the items that its passes cover
+    slope: Slope = Slope.STEEP  # of an open job's spectrum
 
 
 class _Work(NamedTuple):
     rounds: float
     site_bytes: float  # for each other site
     crossing: float = 1.0
+    slope: Slope = Slope.STEEP
 
 
 def estimate(
@@ -77,13 +84,15 @@ def estimate(
     else:
         work = _open(Layout(columns, k, settings, k * warm), sites, data)
     sent = int((sites - 1) * (work.site_bytes + _CALLS_BYTES))
-    return Estimate(sent, round(work.rounds), warm, private, float(work.crossing))
+    return Estimate(sent, round(work.rounds), warm, private, float(work.crossing), work.slope)
 
 
 def _open(layout: Layout, sites: int, data: Data) -> _Work:
-    settings, width, warm = layout.settings, min(layout.columns, layout.width), layout.inherited
     items, picks = data.popularity.picked(data.entries)
-    rounds = _WARM_ROUNDS if warm else float(np.interp(_evenness(items, picks), *_COLD_ROUNDS))
+    if flat := _evenness(items, picks) > _FLAT_EVENNESS:
+        layout = replace(layout, spectrum=Slope.GENTLE)
+    settings, width, warm = layout.settings, min(layout.columns, layout.width), layout.inherited
+    rounds = (_WARM_ROUNDS if warm else _COLD_ROUNDS)[flat]
     rounds = _TEXTBOOK_ROUNDS if layout.textbook else rounds
     rounds = rounds if settings.rounds is None else settings.rounds
     if settings.method in _EXACT_BITS:
@@ -91,7 +100,7 @@ def _open(layout: Layout, sites: int, data: Data) -> _Work:
     else:
         bits = _CODED_BITS[layout.small] * _bits_above(items, picks, _FAINT) * max(rounds, 1)
     small = width * width * (24 * rounds + (0 if warm else 0.8 * sites * sites))
-    return _Work(rounds, 4 * items.sum() + width * bits / 8 + small)
+    return _Work(rounds, 4 * items.sum() + width * bits / 8 + small, slope=layout.spectrum)
 
 
 def _evenness(items: Array, picks: Array) -> float:
@@ -115,7 +124,7 @@ def _private(layout: Layout, warm: bool, data: Data) -> _Work:
     leading = np.diff(np.cumsum(items[order]).clip(max=width), prepend=0) @ picks[order]
     held = max(float(leading), _LEAST_HELD * data.entries * (data.entries > LONG_ROW * rows))
     loudness = 5 * width * width * items.sum() / (rows * held)
-    rounds = 0.0 if warm else float(np.interp(np.log10(loudness), *_PRIVATE_ROUNDS))
+    rounds = 0.0 if warm else _cold_rounds(layout, loudness, _evenness(items, picks))
     searched = SEARCH_PASSES[warm] * SCOUTS
     if loudness > _LOUD:
         width, searched = min(width, layout.k + _LOUD_SPARES), 0
@@ -130,9 +139,19 @@ def _private(layout: Layout, warm: bool, data: Data) -> _Work:
     bits = _NOISED_BITS * items.sum()
     if masked:
         bits = items @ (_MASKED_BITS[0] + _MASKED_BITS[1] * np.log2(picks + 8))
+        bits *= 1 if warm or layout.small or data.masked else _LARGE_COLD_BITS
     small = (OPENING_PASSES[warm] + rounds) * _PASS_BYTES + _CHECK_BYTES + 4 * width * width
     sent = _ITEM_BYTES * layout.columns + directions * bits / 8 + small
     return _Work(rounds, sent, min(items.sum() / layout.columns, 1))
+
+
+def _cold_rounds(layout: Layout, loudness: float, evenness: float) -> float:
+    rounds = float(np.interp(np.log10(loudness), *_PRIVATE_ROUNDS))
+    if loudness > 1:
+        return rounds
+    if evenness > _FLAT_EVENNESS:
+        return rounds + _FLAT_ROUNDS
+    return rounds if layout.small else min(rounds, _LEAPING_ROUNDS)
 
 
 def usual_rounds(settings: SolverSettings, warm: bool, private: bool) -> int:

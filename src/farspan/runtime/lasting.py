@@ -12,7 +12,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from datetime import timedelta
-from functools import cache
+from functools import cache, lru_cache, partial
 from itertools import count
 from typing import NamedTuple
 
@@ -24,6 +24,7 @@ from farspan.algorithm.job import Shard
 from farspan.algorithm.lasting import Raw
 from farspan.algorithm.layout import shard_count
 from farspan.concurrency import together_within
+from farspan.dataflow.site import bytes_of
 from farspan.errors import FarspanError
 from farspan.failpoints import level
 from farspan.heap import release_freed_memory
@@ -34,9 +35,9 @@ from farspan.rows.expiry import GRACE_DAYS, day_of
 from farspan.rows.reading.changes import Held
 from farspan.rows.service import RowService
 from farspan.rows.state import Ledger
+from farspan.rows.table.retention import segments_of
 from farspan.runtime.scratch import NO_JOB, Key, Scratch
 from farspan.runtime.site import NodeSite
-from farspan.runtime.trace import on_disk
 from farspan.sitelog.host import Host
 from farspan.specs import Cut
 
@@ -45,7 +46,10 @@ _SPARE_DISK_SHARE, _AMPLE_DISK_BYTES = 0.1, 2**33
 _AHEAD_US = 2 * 3600 * 10**6  # a day is shed this long before it expires, as that reads its files
 _SHED_AT_ONCE = 2  # shards; no job's share of the memory covers them
 _LEAST_ROW = 128  # entries on average, beside which a row's `Held` takes little memory
-_FEWEST_PARTS = 16  # of the rows, one of which is read to guess the number of shards
+_FEWEST_PARTS = 4  # of a node's rows, one of which is read to guess the number of shards
+_SAMPLES_IN_SHARD = 4  # at least; no job's share of the memory covers a sample either
+_PATCH_OVER_TILES = 2.5  # in memory: the old tiles, the new ones, and the longest slab's lists
+_CHANGE_BYTES = 24  # of memory, for an entry that comes or goes
 _ROW_DOUBT = 3  # about two standard deviations of a row's entries, over their mean
 
 logger = logging.getLogger(__name__)
@@ -183,10 +187,9 @@ class TileCache:
         most, last = shard_count(*self.rows.size_bound(cut), cut.columns), self.shards[cut.dataset]
         if most in (1, last):
             return most
-        parts = 4 * most
+        parts = _SAMPLES_IN_SHARD * most
+        rows, entries = await self._size_of(cut, range(1), parts)
         while True:
-            sample, _ = await self.rows.folded(cut, 0, parts)
-            rows, entries = len(sample.key_hashes), len(sample.indices)
             doubt = 1 + _ROW_DOUBT / math.sqrt(rows + 1)
             low, likely, high = (
                 min(most, shard_count(int(rows * times), int(entries * times), cut.columns))
@@ -194,9 +197,32 @@ class TileCache:
             )
             if rows and low <= last <= high <= 2 * low:
                 return last
-            if (rows and low == high) or parts <= _FEWEST_PARTS:
+            if (rows and low == high) or parts < 2 * _FEWEST_PARTS * len(self._host.log.members()):
                 return likely
-            parts = max(parts // 4, _FEWEST_PARTS)
+            pieces = max(1, _SAMPLES_IN_SHARD * high // parts)
+            more = await self._size_of(cut, range(pieces, 2 * pieces), pieces * parts)
+            rows, entries, parts = rows + more[0], entries + more[1], parts // 2
+
+    async def _size_of(self, cut: Cut, shards: range, count: int) -> tuple[int, int]:
+        """Their rows and entries."""
+        rows = entries = 0
+        for shard in shards:
+            sample, _ = await self.rows.folded(cut, shard, count)
+            rows, entries = rows + len(sample.key_hashes), entries + len(sample.indices)
+        return rows, entries
+
+    def patch_bytes(self, slot: Slot, changed: Callable[[Cut], int]) -> int:
+        """The memory that `patched` takes, if so many entries have changed since a cut."""
+        if not (entry := self._entries.get(slot)) or not (tiles := self.scratch.peek(entry.key)):
+            return 0
+        change_bytes = _CHANGE_BYTES * changed(entry.content.cut) // slot.shards
+        return int(_PATCH_OVER_TILES * bytes_of(tiles)) + change_bytes
+
+    def changed(self, new: Cut, old: Cut) -> int:
+        """About how many entries have come or gone."""
+        ledger = self.rows.store.state.ledger(new.dataset)
+        before, after = (segments_of(ledger, cut).keys() for cut in (old, new))
+        return sum(ledger.segments[file].entries for file in before ^ after)
 
     async def patched(self, slot: Slot, cut: Cut, strip_width: int) -> Made | None:
         """The slot's shard of a later cut, if its tiles can give that."""
@@ -332,17 +358,25 @@ class JobTiles:
         self._cut = site.assignment.order.cut
         self._history = cache.history(self._cut)
         self._strip_width = strip_width
+        self._changed = lru_cache(partial(cache.changed, self._cut))
         cache.open(site.assignment.order.job, self._cut.dataset)
 
     async def patched(self, name: str, shard: int, count: int) -> Raw | None:
         slot = Slot(self._cut.dataset, shard, count)
-        made = await on_disk("rows", self._cache.patched(slot, self._cut, self._strip_width))
-        return made and await self._keep(name, slot, made)
+        if not (size_bytes := self._cache.patch_bytes(slot, self._changed)):
+            return None
+        async with self._site.claim("patching", size_bytes):
+            made = await self._site.in_store(
+                "rows", self._cache.patched(slot, self._cut, self._strip_width)
+            )
+            return made and await self._keep(name, slot, made)
 
     async def read(
         self, name: str, shard: int, count: int, lay_out: Callable[[Shard], Awaitable[Raw]]
     ) -> Raw:
-        rows, held = await on_disk("rows", self._cache.rows.folded(self._cut, shard, count))
+        rows, held = await self._site.in_store(
+            "rows", self._cache.rows.folded(self._cut, shard, count)
+        )
         made = Made(await lay_out(Shard(*rows)), held, 0)
         return await self._keep(name, Slot(self._cut.dataset, shard, count), made)
 

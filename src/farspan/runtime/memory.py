@@ -5,7 +5,11 @@ from typing import NamedTuple
 
 from farspan.algorithm.layout import Layout
 
-_LIBRARY_BYTES, _COLUMN_BYTES = 200 * 2**20, 32
+CODE_BYTES = 96 * 2**20  # of the libraries' mapped files
+_LIBRARY_BYTES = CODE_BYTES + 224 * 2**20  # with the interpreter's objects and the compiled kernels
+_OPEN_COLUMN_BYTES = 32
+_PRIVATE_COLUMN_BYTES = 160
+_LEAST_USABLE_BYTES = 192 * 2**20  # or three quarters of the budget, even beside the libraries
 _STRIP_TASK_ARRAYS = 3  # strip-sized arrays that a task holds, on average
 _TASKS_PER_THREAD = 2  # since half of them wait for other nodes
 _WORK_SHARES = 4  # tasks of two kinds at once, their transfers, and gaps in the heap
@@ -25,11 +29,13 @@ class Shape(NamedTuple):
 
     columns: int
     strip_bytes: int  # of one strip of the components
+    column_bytes: int = _OPEN_COLUMN_BYTES  # of the vectors over all items, which each node has
 
     @staticmethod
-    def of(layout: Layout) -> "Shape":
-        value_bytes = 8 if layout.textbook else 4
-        return Shape(layout.columns, layout.strip_width * layout.width * value_bytes)
+    def of(layout: Layout, private: bool = False) -> "Shape":
+        strip_bytes = layout.strip_width * layout.width * (8 if layout.textbook else 4)
+        column_bytes = _PRIVATE_COLUMN_BYTES if private else _OPEN_COLUMN_BYTES
+        return Shape(layout.columns, strip_bytes, column_bytes)
 
 
 class Room(NamedTuple):
@@ -44,7 +50,7 @@ class Room(NamedTuple):
 def least_bytes(job: Shape, shard_bytes: int) -> int:
     """A node's memory with one task at a time and nothing cached, whatever its budget."""
     task_bytes = max(_WORK_SHARES * _STRIP_TASK_ARRAYS * job.strip_bytes, shard_bytes)
-    return _LIBRARY_BYTES + _COLUMN_BYTES * job.columns + task_bytes
+    return _LIBRARY_BYTES + job.column_bytes * job.columns + task_bytes
 
 
 def least_share(budget_bytes: int, job: Shape, shard_bytes: int) -> float:
@@ -57,12 +63,12 @@ def least_share(budget_bytes: int, job: Shape, shard_bytes: int) -> float:
 
 
 def _spare(budget_bytes: int, jobs: Sequence[Shape]) -> int:
-    return budget_bytes - _LIBRARY_BYTES - _COLUMN_BYTES * sum(job.columns for job in jobs)
+    return budget_bytes - _LIBRARY_BYTES - sum(job.column_bytes * job.columns for job in jobs)
 
 
-def divide(budget_bytes: int, threads: int, columns: int, strip_bytes: int) -> Memory:
+def divide(budget_bytes: int, threads: int, job: Shape) -> Memory:
     """For a job that runs alone."""
-    return divide_among(budget_bytes, threads, [Shape(columns, strip_bytes)])[0]
+    return divide_among(budget_bytes, threads, [job])[0]
 
 
 def divide_among(budget_bytes: int, threads: int, jobs: Sequence[Shape]) -> list[Memory]:
@@ -72,7 +78,7 @@ def divide_among(budget_bytes: int, threads: int, jobs: Sequence[Shape]) -> list
     Only a job that runs alone may keep state in what a small budget owes to the libraries.
     """
     widest = max(jobs, key=lambda job: job.columns)
-    usable = max(budget_bytes * 3 // 4, _spare(budget_bytes, [widest]))
+    usable = max(min(budget_bytes * 3 // 4, _LEAST_USABLE_BYTES), _spare(budget_bytes, [widest]))
     most_tasks, work = _TASKS_PER_THREAD * threads + 1, []
     for job in jobs:
         task_bytes = _STRIP_TASK_ARRAYS * job.strip_bytes

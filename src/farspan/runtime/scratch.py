@@ -24,6 +24,7 @@ from farspan.dataflow.site import Arrays, Stored, Take, bytes_of, whole
 from farspan.disk import reserve_of
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
+from farspan.runtime.claims import Claims
 from farspan.runtime.footer import read_footer, write_footer
 from farspan.runtime.memory import Memory
 from farspan.runtime.spill import SLICED_BLOCK_BYTES, WHOLE_BLOCK_BYTES, Damaged, File, Spill
@@ -35,6 +36,7 @@ NO_JOB = ""
 SMALL_BYTES = 2**16  # an array of this size is always kept in memory
 _DISK_THREADS = 8
 _LOADED_SHARE = 0.5  # of the limit, up to which values come back from the disk to stay
+_LENT_SHARE = 2 / 3  # of the spare memory, to tasks; the rest is for their results
 _REST_S = 20.0  # a node whose disk failed takes no work for this long
 _HABIT_S = 600.0  # a disk has failed if it damages a new file within this time of the last
 
@@ -93,6 +95,7 @@ class Scratch:
         """`lasting` is the folder of persisted values, which only the same `code` takes up."""
         shutil.rmtree(folder, ignore_errors=True)
         self.files = Spill(folder)
+        self.claims = Claims()
         self.damaged = 0  # values, so far
         self.make_room: Callable[[int], None] = lambda _: None  # by dropping so many bytes
         self._reserve = reserve_of(folder.parent)
@@ -100,6 +103,8 @@ class Scratch:
         self._resident_bytes = 0
         self._items: dict[Key, _Item] = {}
         self._resident_bulk: dict[_Item, None] = {}  # the newest last
+        self._movable_bytes = 0  # of those, and of any on their way to the disk
+        self._bulk_on_disk = 0  # values that are only there
         self._lock = threading.RLock()  # `make_room` drops values under it
         self._failure: tuple[float, str] | None = None
         self._damage_s = -math.inf  # when damage was first found, of late
@@ -184,8 +189,26 @@ class Scratch:
             raise Unavailable(reason) from error
 
     def limit_bytes(self, memory: Memory) -> int:
-        """For values in memory. Buffers are the tasks' own, and take from this beyond that."""
-        return memory.kept_bytes - max(0, self.files.buffer_bytes - memory.work_bytes)
+        """For values in memory. Tasks take from this what they hold beyond their own room."""
+        held_bytes = max(self.files.buffer_bytes, self.claims.size_bytes)
+        return memory.kept_bytes - max(0, held_bytes - memory.work_bytes)
+
+    def claimable_bytes(self, memory: Memory) -> int:
+        """For all `claims`. Bulk values give way to them only if some must be streamed anyway."""
+        with self._lock:
+            movable_bytes = self._movable_bytes if self._bulk_on_disk else 0
+            spare_bytes = memory.kept_bytes - self._resident_bytes + movable_bytes
+        return memory.work_bytes + int(_LENT_SHARE * max(0, spare_bytes))
+
+    def owes_memory(self, memory: Memory) -> bool:
+        """Whether bulk values still have some that has been claimed."""
+        lends = self._bulk_on_disk > 0 and self.claims.size_bytes > memory.work_bytes
+        return lends and self._resident_bytes > self.limit_bytes(memory)
+
+    def lend(self, memory: Memory) -> None:
+        """Move those values to the disk."""
+        while self.owes_memory(memory) and self._evict_bulk():
+            pass
 
     def hold(self, key: Key, arrays: Arrays, limit_bytes: int, bulk: bool = False) -> bool:
         """Keep a value in memory, unless all that is there would pass the limit.
@@ -225,10 +248,12 @@ class Scratch:
 
     def _count(self, item: _Item, sign: int) -> None:
         self._resident_bytes += sign * item.memory_bytes
+        self._bulk_on_disk += sign * (item.bulk and item.resident is None)
+        if item.bulk and any(map(_is_large, item.resident or ())):
+            self._movable_bytes += sign * bytes_of(item.arrays)
+            self._resident_bulk[item] = None
         if sign < 0:
             self._resident_bulk.pop(item, None)
-        elif item.bulk and any(map(_is_large, item.resident or ())):
-            self._resident_bulk[item] = None
 
     def store(self, key: Key, arrays: Arrays, limit_bytes: int, bulk: bool = False) -> None:
         """Keep a value that `hold` has no room for."""

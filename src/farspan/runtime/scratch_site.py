@@ -1,6 +1,7 @@
 """The part of a `Site` that keeps its cache in a `Scratch`."""
 
-from collections.abc import Awaitable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Hashable, Iterable
+from contextlib import asynccontextmanager
 from typing import TypeVar
 
 from farspan.dataflow.site import Arrays, Site, Stored, Take, nothing, whole
@@ -38,6 +39,17 @@ class ScratchSite(Site):
             self.spills = True
             await self._on_disk(scratch.on_thread(scratch.store, *value))
         return arrays
+
+    @asynccontextmanager
+    async def claim(self, kind: Hashable, size_bytes: int) -> AsyncIterator[None]:
+        scratch, queue = self._scratch, self.shared.locks["claim", kind]
+        async with scratch.claims.holding(
+            queue, size_bytes, lambda: scratch.claimable_bytes(self._memory)
+        ):
+            if scratch.owes_memory(self._memory):
+                async with self.shared.locks["lending"]:
+                    await self._on_disk(scratch.on_thread(scratch.lend, self._memory))
+            yield
 
     def drop(self, name: str, units: Iterable[int]) -> None:
         self._scratch.drop(*(self.key(name, unit) for unit in units))

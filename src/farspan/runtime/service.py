@@ -21,7 +21,7 @@ from farspan.rows.service import RowService
 from farspan.runtime.attempts import Attempts, Result
 from farspan.runtime.calls import CALL, OPEN, Assignment, Call, Reply
 from farspan.runtime.lasting import JobTiles, TileCache
-from farspan.runtime.memory import Shape, divide, divide_among, least_share
+from farspan.runtime.memory import CODE_BYTES, Shape, divide, divide_among, least_share
 from farspan.runtime.order import Order, Progress
 from farspan.runtime.pace import PaceWatch
 from farspan.runtime.rooms import serve_room
@@ -31,7 +31,6 @@ from farspan.runtime.site import NodeSite
 from farspan.runtime.source import NodeSource
 from farspan.runtime.stragglers import Stragglers
 from farspan.runtime.timeline import Timeline
-from farspan.runtime.trace import current
 from farspan.runtime.turns import Turns
 from farspan.sitelog.host import Host
 from farspan.specs import Solution
@@ -67,6 +66,7 @@ class Engine:
         self._turns = Turns()
         self.pace = PaceWatch(host, self._replay_s)
         host.keep_running("runtime.watch_pace", self.pace.run)
+        host.keep_running("runtime.trim_heap", self._trim_heap)
         self.budget = Budget(host, rows)
         self.taken_bytes: Callable[[], int] = lambda: 0
         """Of the node's memory budget, by what stays beside a job."""
@@ -94,7 +94,7 @@ class Engine:
         )
         rows, entries = self._rows.size_bound(order.cut)
         shard_bytes = BUILD_BYTES_PER_ENTRY * entries // shard_count(rows, entries, order.columns)
-        need = least_share(self._budget_bytes(leads=True), _shape(order), shard_bytes)
+        need = least_share(self._budget_bytes(leads=True), self._shape(order), shard_bytes)
         with self._turns.entered(order.job, order.submitted_us, need):
             return await attempts.run(on_progress)
 
@@ -102,6 +102,10 @@ class Engine:
         """What jobs may use. The leader keeps some for the messages that it relays."""
         memory_bytes = self._host.config.memory_bytes
         return memory_bytes - memory_bytes // 16 * leads - self.taken_bytes()
+
+    def _shape(self, order: Order) -> Shape:
+        layout = Layout(order.columns, order.model.k, order.settings, order.model.k * order.warm)
+        return Shape.of(layout, order.allowance.usual > 0 or self._host.config.policy != "open")
 
     def keep_only(self, jobs: Collection[str]) -> None:
         """Forget all other jobs."""
@@ -169,8 +173,8 @@ class Engine:
             allowance=order.allowance,
             all_decide=order.all_decide,
         )
-        budget_bytes, shape = self._budget_bytes(leads=exchange is not None), _shape(order)
-        memory = divide(budget_bytes, config.threads, *shape)
+        budget_bytes, shape = self._budget_bytes(leads=exchange is not None), self._shape(order)
+        memory = divide(budget_bytes, config.threads, shape)
         site = NodeSite(
             self._host,
             self.scratch,
@@ -181,9 +185,7 @@ class Engine:
             self._turns,
         )
         arithmetic = self._host.log.arithmetic()
-        source = NodeSource(
-            assignment, self._rows, self._versions, self.budget, arithmetic, timeline
-        )
+        source = NodeSource(site, self._rows, self._versions, self.budget, arithmetic, timeline)
         if exchange is not None:
             source.payer = self.budget.payer(
                 order.job,
@@ -201,12 +203,11 @@ class Engine:
         tiles = JobTiles(self.tiles, site, job.layout.strip_width)
 
         async def program() -> tuple[Solution, list[bytes]]:
-            current.set(site.trace)
-            upkeep = first_of(self._trim_heap(), site.trace.watch_loop())
             self._working[site] = budget_bytes, shape
             self._share_memory()
             try:
-                return await site.run(first_of(solve(site, job, source, tiles), upkeep))
+                solving = solve(site, job, source, tiles)
+                return await site.run(first_of(solving, site.trace.watch_loop()))
             finally:
                 del self._working[site]
                 self._share_memory()
@@ -222,9 +223,10 @@ class Engine:
 
     async def _trim_heap(self) -> NoReturn:
         """Large arrays leave gaps that later ones may not fit, and those count as memory too."""
+        limit_bytes = int(_TRIM_SHARE * self._host.config.memory_bytes) - CODE_BYTES
         while True:
             await asyncio.sleep(_TRIM_EVERY_S)
-            await self._host.io(release_above, int(_TRIM_SHARE * self._host.config.memory_bytes))
+            await self._host.io(release_above, limit_bytes)
 
     async def _open(self, assignment: Assignment) -> bool:
         self.scratch.check()
@@ -241,12 +243,6 @@ class Engine:
         if site is None or site.assignment.attempt != call.attempt:
             raise Unavailable(f"node {self._host.config.node} is not working on this attempt")
         return await site.serve(call)
-
-
-def _shape(order: Order) -> Shape:
-    return Shape.of(
-        Layout(order.columns, order.model.k, order.settings, order.model.k * order.warm)
-    )
 
 
 async def _follow(program: Coroutine[Any, Any, object]) -> None:

@@ -21,9 +21,9 @@ from farspan.runtime.memory import Memory
 from farspan.runtime.placement import place
 from farspan.runtime.scratch import Scratch
 from farspan.runtime.scratch_site import ScratchSite
-from farspan.runtime.trace import Trace, current
+from farspan.runtime.trace import Trace
 from farspan.runtime.turns import Turns
-from farspan.sitelog.host import Host
+from farspan.sitelog.host import Effort, Host, own_effort
 
 Args = TypeVarTuple("Args")
 T = TypeVar("T")
@@ -79,6 +79,15 @@ class NodeSite(ScratchSite):
         self.clock.compute_s += wall_s / self._host.config.threads
         return result
 
+    async def in_store(self, what: str, work: Awaitable[T]) -> T:
+        """Wait for one of the site's stores. What that computes on this node counts for the job."""
+        token = own_effort.set(effort := Effort())
+        try:
+            return await self.trace.wait_for_store(what, work, lambda: effort.wall_s)
+        finally:
+            own_effort.reset(token)
+            self.clock.compute_s += effort.wall_s / self._host.config.threads
+
     async def call(self, node: str, name: str, unit: int) -> Arrays:
         self._asked_at[node][token := object()] = time.monotonic()
         try:
@@ -100,7 +109,6 @@ class NodeSite(ScratchSite):
         start, arrays = time.perf_counter(), []
         if call.path is None:
             return Reply([], 0.0, self.clock, None)
-        current.set(self.trace)
         self.trace.receive(call.path)
         if call.wanted is not None:
             arrays = list(await self.answer(*call.wanted))

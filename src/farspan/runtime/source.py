@@ -8,9 +8,8 @@ from farspan.exposure.api import Bounded
 from farspan.exposure.service import Budget, Payer
 from farspan.parameters import Parameters
 from farspan.rows.service import RowService
-from farspan.runtime.calls import Assignment
+from farspan.runtime.site import NodeSite
 from farspan.runtime.timeline import Timeline
-from farspan.runtime.trace import on_disk
 from farspan.specs import Forecast, Solution
 from farspan.versions.service import VersionService
 
@@ -20,16 +19,17 @@ class NodeSource:
 
     def __init__(
         self,
-        assignment: Assignment,
+        site: NodeSite,
         rows: RowService,
         versions: VersionService,
         budget: Budget,
         arithmetic: str,
         timeline: Timeline | None,
     ) -> None:
-        self.size_bound = assignment.size_bound
+        self.size_bound = site.assignment.size_bound
         self.arithmetic = arithmetic
-        self._order = order = assignment.order
+        self._order = order = site.assignment.order
+        self._in_store = site.in_store
         self.snapshot = budget.snapshot(order.model, order.settings, order.start, order.cut)
         self._budget = budget
         self._rows = rows
@@ -38,24 +38,28 @@ class NodeSource:
         self.payer: Payer | None = None
 
     async def shard(self, index: int, count: int) -> Shard:
-        return Shard(*await on_disk("rows", self._rows.shard(self._order.cut, index, count)))
+        return Shard(*await self._in_store("rows", self._rows.shard(self._order.cut, index, count)))
 
     async def parent(self, span: slice) -> Parameters:
         model, number = self._order.model.name, self._order.parent
         assert number is not None
-        return await on_disk("parent", self._versions.items(model, number, span.start, span.stop))
+        return await self._in_store(
+            "parent", self._versions.items(model, number, span.start, span.stop)
+        )
 
     async def parent_solution(self) -> Solution:
         assert self._order.parent is not None
         return await self._versions.solution(self._order.model.name, self._order.parent)
 
     async def stage(self, strip: int, parameters: Parameters) -> bytes:
-        staged = await on_disk("staging", self._versions.stage(self._order.job, strip, parameters))
+        staged = await self._in_store(
+            "staging", self._versions.stage(self._order.job, strip, parameters)
+        )
         return msgspec.msgpack.encode(staged)
 
     async def pay(self, digest: bytes, exposure: float, mu_squared: float) -> None:
         if self.payer is not None:
-            await on_disk("exposure", self.payer(digest, exposure, mu_squared))
+            await self._in_store("exposure", self.payer(digest, exposure, mu_squared))
 
     async def note_bounded(
         self, row_bound: float, rows: int, long_rows: int, removed_share: float

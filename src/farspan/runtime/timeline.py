@@ -53,6 +53,7 @@ class Timeline:
         self.progress.timeline.append(self._current)
         self._last = self._totals()
         self._trace: Trace | None = None
+        self._caught_up = False  # whether this attempt has come as far as any before it
         self._outside = "site network"  # what the time between attempts counts as
         self._settled: dict[str, dict[str, float]] = {}  # by phase, of the paths that have ended
         self._began = now_us(), self._sent_bytes()
@@ -97,7 +98,7 @@ class Timeline:
         trace.end_phase()
         self._settle(Path())
         self._clocks, self._waiting_on, self._trace = [], waiting_on, trace
-        self._last = self._totals()
+        self._last, self._caught_up = self._totals(), False
 
     def interrupt(self, trouble: str) -> None:
         """The attempt has failed. What it waited for last is lost, like the time until the next."""
@@ -111,7 +112,7 @@ class Timeline:
         self._settle(self._trace.end_phase() if self._trace else Path())
 
     def begin(self, phase: str, round: int | None = None) -> None:
-        """Enter a phase."""
+        """Enter a phase. A job may come back to one, as a private night does to its price."""
         self.end_phase()
         name = phase if round is None else f"{phase} {round}"
         known = [times for times in self.progress.timeline if times.name == name]
@@ -120,6 +121,7 @@ class Timeline:
             self.progress.timeline.append(self._current)
             self._entered.set()
             self.progress.trouble, self.progress.resumed = None, 0
+        self._caught_up |= self._current is self.progress.timeline[-1]
         self.progress.phase = phase
         if round is not None:
             self.progress.round = round
@@ -161,7 +163,8 @@ class Timeline:
     def _show(self, path: Path) -> None:
         times = self._current
         seconds = dict(self._settled.get(times.name, {}))
-        replayed = times is not self.progress.timeline[-1] or times.name == _GAP
+        is_new = self._caught_up or times is self.progress.timeline[-1]
+        replayed = not is_new or times.name == _GAP
         for kind, spent_s in path.seconds.items():
             kind = REPLAY if replayed else kind
             seconds[kind] = seconds.get(kind, 0.0) + spent_s

@@ -9,7 +9,6 @@ import asyncio
 import threading
 from bisect import bisect_left
 from collections.abc import Awaitable, Callable
-from contextvars import ContextVar
 from functools import cache, partial
 from time import monotonic
 from typing import NoReturn, TypeVar
@@ -89,6 +88,16 @@ class Trace:
         self._path = self._until_now(path, kind)
         return result
 
+    async def wait_for_store(
+        self, what: str, work: Awaitable[T], computed_s: Callable[[], float]
+    ) -> T:
+        """The same for one of the site's stores, which both computes and uses disks."""
+        path = self.now()
+        result = await work
+        until_s = min(self._now_s(), path.until_s + computed_s())
+        self._path = self._until_now(path.extended(f"computing: {what}", until_s), f"disk: {what}")
+        return result
+
     async def compute(
         self, run: Callable[[Callable[[], T]], Awaitable[U]], fn: Callable[[], T]
     ) -> U:
@@ -148,15 +157,6 @@ class Trace:
         before = self._stalls[max(0, bisect_left(self._stalls, (path.until_s,)) - 1)]
         stalled_until_s = min(now_s, path.until_s + self._stalls[-1][1] - before[1])
         return path.extended(LOOP, stalled_until_s).extended(kind, now_s)
-
-
-current = ContextVar[Trace]("trace")
-"""The trace of the attempt that a task works for."""
-
-
-async def on_disk(what: str, work: Awaitable[T]) -> T:
-    """Wait for one of the site's stores, within an attempt."""
-    return await current.get().wait(f"disk: {what}", work)
 
 
 def _until_s(path: Path) -> float:

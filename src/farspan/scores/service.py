@@ -203,7 +203,7 @@ class ScoreService:
         cut = replace(now, cutoff_us=scope.cutoff_us, first_day=scope.first_day)
         if cut.cutoff_us <= now.cutoff_us and self._keyed.is_readable(cut):
             return cut
-        cause = "an erasure has fallen due, or a day or old history has expired"
+        cause = "an erasure nears its deadline, or a day or old history has expired"
         if scope.current:
             raise NotReady(f"while the current rows were read, {cause}; run this again")
         raise _gone(manifest, cause)

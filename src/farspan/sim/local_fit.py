@@ -136,9 +136,9 @@ class _Worker:
         everyone, layout = list(run.jobs), run.jobs[names[0]].layout
         useful = max(_FEWEST_THREADS, round(math.sqrt(run.work(names) / _WORK_OF_ONE_THREAD)))
         threads = run.threads or min(useful, fair_threads(len(everyone) // len(names)))
-        strip_bytes = Shape.of(layout).strip_bytes
+        shape = Shape.of(layout, run.jobs[names[0]].is_private)
         budget_bytes = machine_memory_bytes() // 2 // len(everyone)
-        memory = divide(budget_bytes, threads, layout.columns, strip_bytes)
+        memory = divide(budget_bytes, threads, shape)
         self._run, self.pool = run, ThreadPoolExecutor(threads)
         self.sites = {
             name: PlainSite(
@@ -146,7 +146,7 @@ class _Worker:
             )
             for name in names
         }
-        common = Common(min(2 * layout.strips * strip_bytes, memory.work_bytes))
+        common = Common(min(2 * layout.strips * shape.strip_bytes, memory.work_bytes))
         for site in self.sites.values():
             site.neighbours, site.common = self.sites, common if len(names) > 1 else None
 

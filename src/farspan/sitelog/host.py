@@ -4,6 +4,7 @@ import asyncio
 import secrets
 import time
 from collections.abc import Callable, Coroutine
+from contextvars import ContextVar
 from typing import Any, TypeVar, TypeVarTuple
 
 from farspan import steady
@@ -35,6 +36,10 @@ class Effort:
 
     def clear(self) -> None:
         self.wall_s = self.cpu_s = 0.0
+
+
+own_effort = ContextVar[Effort]("own_effort")
+"""If a task sets it, that also counts the array work of all that the task calls."""
 
 
 def _timed(fn: Callable[[*Args], Result], *args: *Args) -> tuple[Result, float, float]:
@@ -104,8 +109,9 @@ class Host:
     ) -> tuple[Result, float, float]:
         """`compute`, with the CPU seconds and the wall seconds that the work took."""
         result, cpu_s, wall_s = await self._compute.run(lambda: _timed(fn, *args))
-        self.effort.cpu_s += cpu_s
-        self.effort.wall_s += wall_s
+        for effort in filter(None, (self.effort, own_effort.get(None))):
+            effort.cpu_s += cpu_s
+            effort.wall_s += wall_s
         return result, cpu_s, wall_s
 
     async def io(self, fn: Callable[[*Args], Result], *args: *Args) -> Result:

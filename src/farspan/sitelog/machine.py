@@ -12,6 +12,7 @@ from farspan.sitelog.table import Entry, Outcome, Table, Unreadable
 
 COMPACT_RECORDS = 4096
 COMPACT_BYTES = 32 * 2**20
+CHECKPOINT_BYTES_A_RECORD = 1024  # so that a large load costs no more for each batch than a small
 ATTEMPTS = "attempts"  # the table that must admit an entry's attempt before its command runs
 ATTEMPTED = "attempted"
 """Stands for the table of a command that is wrapped with its attempt at a client's request.
@@ -87,8 +88,10 @@ class Machine:
 
     def _compact_if_due(self, journal: Journal) -> None:
         records = self.applied - journal.checkpoint.index
-        if records >= self._compact_records or self._applied_bytes >= COMPACT_BYTES:
+        size_bytes = sum(map(len, journal.checkpoint.tables.values()))
+        enough = max(self._compact_records, size_bytes // CHECKPOINT_BYTES_A_RECORD)
+        if records >= enough or self._applied_bytes >= COMPACT_BYTES:
             tables = {name: table.dump() for name, table in self.tables.items()}
             # The last few stay, for nodes that are only a little behind.
-            journal.compact(self.applied, tables, keep=min(records, self._compact_records) // 8)
+            journal.compact(self.applied, tables, keep=min(records, enough) // 8)
             self._applied_bytes = 0

@@ -134,8 +134,9 @@ class Api:
             raise
         if not who.roles & route.roles:
             raise Forbidden(
-                f"{route.verb} {route.path} needs the role {' or '.join(sorted(route.roles))}; "
-                f"{who.name} of site {who.site} has {', '.join(sorted(who.roles)) or 'none'} here"
+                f"this request needs the role {' or '.join(sorted(route.roles))}; "
+                f"{who.name} of site {who.site} has {', '.join(sorted(who.roles)) or 'none'} here "
+                f"({route.verb} {route.path})"
             )
         # A browser offers its certificate to any page that asks, so only our own pages may ask.
         origin = request.headers.get("Origin")

@@ -23,7 +23,7 @@ def warnings(model: str, history: History, peers: list[str]) -> Iterator[tuple[s
     if newest > history.through and (reasons := history.held_back(newest)):
         yield (
             f"version {newest} of model {model} is held back: {'; '.join(reasons)}",
-            f"{inspect.format(newest)}. Then run `farspan version promote {model}`, or mend the "
+            f"{inspect.format(newest)}. Then run `farspan version promote {model}`, or fix the "
             "rows and submit a new job.",
         )
     held = history.versions.get(latest or 0)

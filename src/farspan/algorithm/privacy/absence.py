@@ -83,5 +83,5 @@ def surely_unused(deviations: Array) -> Array:
     between = (
         np.count_nonzero(deviations > _GAP[0]) - np.count_nonzero(deviations < -_GAP[0]) - clear
     )
-    has_gap = between < _STRAYS * clear - 1 and np.count_nonzero(deviations < 0) > _STRAYS * clear
+    has_gap = max(int(between), 0) + 1 < _STRAYS * clear < np.count_nonzero(deviations < 0)
     return np.asarray((deviations < _GAP[0]) & has_gap)

@@ -16,7 +16,7 @@ import numpy as np
 from farspan.algorithm.matrix import Matrix
 from farspan.algorithm.rows import Rows
 from farspan.arrays import Array, reciprocal
-from farspan.dataflow.blocks import Block, Deferred, cached, mapped
+from farspan.dataflow.blocks import Block, Deferred, mapped, stored
 from farspan.dataflow.parts import Parts, on_every_node, total
 from farspan.dataflow.site import Arrays, Site
 from farspan.kernels import products
@@ -169,23 +169,24 @@ def item_sums(matrix: Matrix, name: str, bounds: tuple[float, float]) -> Sum:
     matrix, most = within(matrix, bounds[0]), max(int(min(bounds) / step), 1)
     items = np.empty(0) if matrix.item_factors is None else matrix.item_factors
 
-    def add(raw: Arrays, factors: Array | None, sums: Array | None) -> Array:
+    def add(free: list[Array], factors: Array | None, raw: Arrays) -> None:
         assert factors is not None
-        sums = np.zeros((layout.columns, 2), np.int64) if sums is None else sums
         factors = factors / step
+        try:
+            sums = free.pop()
+        except IndexError:
+            sums = np.zeros((layout.columns, 2), np.int64)
         for piece in matrix.pieces(raw):
             add_signed_sums(piece, factors, items, most, sums)
-        return sums
+        free.append(sums)
 
     async def tally() -> Arrays:
-        free: list[Array] = []  # one for each task that runs at once
+        free: list[Array] = []  # one for each thread that has been at work at once
 
         async def one(shard: int) -> None:
-            inputs = await matrix.raw(shard), await matrix.r(shard)
-            free.append(await site.compute(add, *inputs, free.pop() if free else None))
+            await matrix.walk(matrix.raw, shard, partial(add, free, await matrix.r(shard)))
 
-        at_once = site.fitting(matrix.walk_bytes + 16 * layout.columns)
-        await site.each(matrix.raw.units, one, at_once)
+        await site.each(matrix.raw.units, one, site.fitting(16 * layout.columns))
         return [await site.compute(_added, free, (layout.columns, 2))]
 
     async def on_this_node(band: int) -> Arrays:
@@ -267,15 +268,16 @@ class Lines:
         self.cuts = bool(wide and self._fine)
         weigh = partial(rows.site.compute, item_weights, rows.matrix.item_factors, scales, support)
 
-        def measure(weights: Array, tiles: Arrays, factors: Array | None) -> Array:
+        def measure(weights: Array, factors: Array | None, tiles: Arrays) -> Array:
             sizes = row_sizes(products.pieces(tiles), products.rows_of(tiles), weights, self.cuts)
             return np.asarray(sizes * rows.scale * (1 if factors is None else factors[:, None]))
 
-        async def part(shard: int) -> Deferred:
+        async def of_shard(shard: int) -> Arrays:
             weights = await rows.site.shared.run("weights of sizes", weigh)
-            return partial(measure, weights, await rows.tiles(shard), await rows.matrix.r(shard))
+            work = partial(measure, weights, await rows.matrix.r(shard))
+            return [await rows.matrix.walk(rows.tiles, shard, work)]
 
-        self.sizes = cached(rows.site, "sizes of tiles", rows.shard_holders, Block(8, part))
+        self.sizes = stored(Parts(rows.site, "sizes of tiles", rows.shard_holders, of_shard), 8)
         """As by `row_sizes`."""
 
     @staticmethod

@@ -47,6 +47,7 @@ _LOUD_FORECAST, _LOUD, _LOUD_SPARES = 0.0033, 0.07, 8  # the first two are costs
 # From this last value over the kth, Rayleigh-Ritz also takes in the two earlier passes' directions.
 _FLAT, _GRAM = 0.75, 0.15  # the last is its share of a pass's exposure
 _LIGHT = 0.2  # of the exposure of the passes that are averaged: one that a large job rounds roughly
+_LASTING_NOISE = 0.5  # as `Dose.bearable`, for a pass whose noise stays in the result
 _TURN = 0.3  # as `estimate.errors` takes it, after a first job's opening passes
 _NIGHTLY_TURN = 0.05  # the same in a night whose catalogue is as before
 _HORIZON = 10  # nights, over which a night's caps expect its noise to be averaged
@@ -62,6 +63,7 @@ class Course:
     """One job, which goes on from its `parent` if it has one."""
 
     variances: variances.Variances  # by the last check
+    is_quiet: bool  # the same: whether this is a night without news, from a private parent
 
     def __init__(self, strips: Strips, parent: Solution | None) -> None:
         self.strips, self.outlet, self.job = strips, strips.outlet, strips.job
@@ -73,6 +75,7 @@ class Course:
         self.history: list[float] = []
         self.missed: float | None = None
         self._noise_cost = 0.0  # by the last pass
+        self._is_clear = False  # as by `_may_leap`, after the last pass
         self._early_pass = 0.0  # the most for each pass before a second forecast, if one comes
         worth = max(self.job.settings.loss / 2, _WORTH * self.before)
         self.watch = Watch(strips, self.probes, parent.lookout if parent else None, worth)
@@ -153,7 +156,8 @@ class Course:
             if self._early_pass and to_go == 1:
                 forecast.announce(strips, *forecast.second(strips, step, self.history[-1]), True)
             flat = max(flatness(step.values, k) / 2, 1)
-            last = pace.note(step.moved * flat, step.cost * flat, self.spare, self._may_leap(step))
+            self._is_clear = self._may_leap(step)
+            last = pace.note(step.moved * flat, step.cost * flat, self.spare, self._is_clear)
             strips.loud |= not self.warm and len(self.history) > 2 and step.cost > _LOUD
             self.history.append(float(step.values[:k].sum()))
             self.missed, self._noise_cost = pace.missed, step.cost
@@ -167,11 +171,30 @@ class Course:
             if slow:
                 faster = await estimate.accelerated(strips, new, earlier, _GRAM * pace.exposure)
                 new, useful = faster or new, faster is not None
+            if self._spares_masks and len(self.history) == 1:
+                new = await self._whitened(new, _GRAM * exposure)
             for frame in earlier[slow:]:
                 frame.drop()
             old, earlier = new, earlier[:slow]
             if last:
                 return old
+
+    @property
+    def _spares_masks(self) -> bool:
+        """Whether this is a large first job, whose early passes can bear more noise."""
+        return not (self.job.layout.small or self.warm or self.strips.loud)
+
+    async def _whitened(self, old: Estimate, exposure: float) -> Estimate:
+        """After a first pass, whose values are those of random directions, and so far too low.
+
+        The strongest directions' scores would take up the next pass's cap, and leave the others
+        with up to twenty times the noise's variance.
+        """
+        found = await gram.ritz(self.strips, old.frame, self.strips.m, exposure)
+        new = old.turned(self.strips, found.mix, found.values).floored(self.strips)
+        await self.strips.made(new.table)
+        old.table.drop()
+        return new
 
     def _may_leap(self, step: estimate.Step) -> bool:
         """Whether passes are dear, and each leaves little of the noise in its directions."""
@@ -189,17 +212,20 @@ class Course:
             dose = dose._replace(errors=estimate.errors(self.strips, old, _NIGHTLY_TURN))
         elif not self.warm and self.rounds:
             dose = dose._replace(errors=estimate.errors(self.strips, old, _TURN))
-        is_blind = not (self.warm or self.rounds or self.strips.loud)
-        bare = is_blind and self._noise_cost < self.job.settings.loss
-        rough = exposure < _LIGHT * pace.horizon
-        return dose._replace(slack=pace.moved / 4, rough=rough, bare=bare)
+        is_undone = not self.rounds or (pace.is_early and pace.is_opening and self._is_clear)
+        if self._spares_masks and is_undone and self._noise_cost < self.job.settings.loss:
+            dose = dose._replace(bearable=math.inf)
+        elif not pace.is_early:
+            dose = dose._replace(bearable=_LASTING_NOISE)
+        return dose._replace(slack=pace.moved / 4, rough=exposure < _LIGHT * pace.horizon)
 
     def pace(self, exposure: float, first: float, opening: int = 0) -> Pace:
         """For passes that share an exposure. A night's are averaged with those of many others."""
         fixed = self.job.settings.rounds
         count = None if fixed is None else _OPENING[self.warm] + fixed
         horizon = max(exposure, _HORIZON * self.outlet.usual * self.warm)
-        return Pace(self.outlet, self.job.settings.loss, exposure, first, horizon, opening, count)
+        loss = self.job.settings.loss
+        return Pace(self.outlet, loss, exposure, first, horizon, opening, count, self._spares_masks)
 
     async def checked(self, old: Estimate, boost: float = 1) -> tuple[Estimate, Price]:
         """With the best directions first. `boost` is a factor on the usual exposure."""
@@ -229,10 +255,13 @@ class Course:
         rivals = [hidden, items, crowds + outside.level]
         if has_wide:  # the variances' caps may have cut a spare
             rivals.append(found.values[strips.k :])
-        known = price.Found(new.frame, self.variances.deviations, centre, outside, rivals)
+        known = price.Found(
+            new.frame, self.variances.deviations, centre, outside, rivals, long_rows is not None
+        )
         spare = _CHECK_SPARE[self.warm] * (end - outlet.planned)
         is_quiet &= abs(float(new.frame.values[: strips.k].sum()) / self._captured - 1) < _STEADY
         before = self.before * is_quiet  # a parent's cost says little of a night that has news
+        self.is_quiet = before > 0
         probing = price.Probing(exposure, min(spare, _MOST_CHECK), _DOUBT[self.warm], before)
         measured = await price.price(strips, self.probes, known, probing)
         if long_rows:

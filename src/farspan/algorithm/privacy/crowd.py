@@ -28,6 +28,9 @@ QUIET = 0.03  # the most that a night without news spends of its spare exposure 
 FEWEST = 30  # rows, which any histogram may miss
 _SURE = 3  # deviations, by which chance may have lowered a crowd's eigenvalue
 _SHOWN = 0.26  # the share of a square that so few probes show, if chance has lowered it that far
+_MOSTLY_SHOWN = 1 - math.sqrt(2 / PROBES)  # the same, at one deviation
+_ALL_SHOWN = 0.8  # the same again, for all of the lookout's probes
+_HINT = 0.85  # of a harmless crowd: a likely strength for which a night without news goes on
 _CHANCE = 3.6  # blurs: the highest bound that a matrix without a crowd is likely to give
 _STANDING = 1.5  # times the farthest that chance has taken an eigenvalue the other way
 _SHARPER = 3  # times the first release's exposure, for a second one
@@ -39,7 +42,8 @@ class Spectrum(NamedTuple):
     """Of the long rows' Gram matrix, the largest first."""
 
     vectors: Array
-    most: Array  # that a crowd along each may have
+    likely: Array  # the strength of a crowd along each
+    most: Array  # that it may be
     standing: Array  # whether chance cannot explain each
 
     @staticmethod
@@ -56,9 +60,9 @@ class Spectrum(NamedTuple):
         others = values[max(standing.sum(), 1) :]
         values, count = values - others.mean(), len(others)
         blur = max(others.std(), noise * math.sqrt(count))
-        high = values + _SURE * blur * math.sqrt(2 / count)
-        most = (high + np.sqrt((high * high - 4 * blur * blur).clip(0))) / 2
-        return Spectrum(vectors, most, standing)
+        both = np.array([values, values + _SURE * blur * math.sqrt(2 / count)])
+        likely, most = (both + np.sqrt((both * both - 4 * blur * blur).clip(0))) / 2
+        return Spectrum(vectors, likely, most, standing)
 
 
 def _is_like_chance(gram: Array) -> bool:
@@ -66,6 +70,13 @@ def _is_like_chance(gram: Array) -> bool:
     roots = np.sqrt(np.linalg.eigvalsh(gram).clip(0))
     middle = math.sqrt(np.square(roots).mean())
     return bool(roots[0] > 0 and roots[-1] - middle < _STANDING * (middle - roots[0]))
+
+
+def _residual_squares(residuals: Array, noise: float) -> tuple[Array, Array]:
+    """The least and the most that each column's squared length may be without that noise."""
+    squares = (np.square(residuals) - noise * noise).sum(axis=0)
+    least = squares - _SURE * math.sqrt(2 * len(residuals)) * noise * noise
+    return least, np.square(np.sqrt(squares.clip(0)) + _SURE * noise)
 
 
 class Crowds(NamedTuple):
@@ -99,17 +110,25 @@ class Room:
     def __init__(self, strips: Strips, frame: Frame, sight: Sight, worth: float) -> None:
         values, shape = frame.values[: strips.k].clip(strips.least_value), strips.shape
         self._strips, self._frame, self._probed = strips, frame, sight.scores
-        self._blind, self._values = sight.blind, values
+        self._blind, self._longest, self._values = sight.blind, sight.longest, values
         # The other rows have about the level along a crowd's direction, and the crowd adds to that.
         self._level = Outside.of(strips, float(np.trace(sight.gram)), sight).level
-        trifle = max(worth, strips.job.settings.loss) * float(values.sum())
-        self._harmless = max(float(values.min()) - self._level, 0) + trifle
+        self._trifle = max(worth, strips.job.settings.loss) * float(values.sum())
+        self._harmless = max(float(values.min()) - self._level, 0) + self._trifle
         self._ordinary = (shape.long / shape.longest) ** 2  # such a row's share of the longest
         self._most_exposure = MOST_MU_SQUARED / strips.outlet.breadth
 
     def most(self, share: float = 1) -> float:
         """Of a direction with a hidden crowd, whose squares are that share of the longest's."""
-        return self._level + share * self._blind
+        return max(self._level + share * self._blind, self._crept(is_measured=share < 1))
+
+    def _crept(self, is_measured: bool) -> float:
+        """The most that a trend may have now, if it was just too weak for the spares before.
+
+        A night's look shows only large rises. If measured, `crowds` shows trends in long rows.
+        """
+        rise = self._blind * (self._ordinary if is_measured else 1)
+        return (float(self._frame.values.min()) + rise) * (self._strips.job.layout.inherited > 0)
 
     def look_shortfall(self) -> float:
         """How many times the look's exposure would rule out a crowd of ordinary rows, or 0."""
@@ -118,80 +137,131 @@ class Room:
 
     def harm(self, crowds: Crowds) -> float:
         """The value of one direction that would cost as much as they may, or 0 for a trifle."""
-        lacking = crowds.lacking * (crowds.lacking > self._strips.shape.longest**2)
+        row = self._strips.shape.longest**2
+        lacking = crowds.lacking * (_MOSTLY_SHOWN * crowds.lacking > row)
         value = float(self._values.min()) + gain(self._values, crowds.rivals) + lacking
         return value * (value > self._level + self._harmless)
 
     def is_worth_measuring(self, suspected: float, spare: float) -> bool:
         """Whether a hidden or `suspected` crowd matters, and the job can afford to rule it out."""
-        outlet, needed = self._strips.outlet, self._needed()
-        is_cheap = not 0 < outlet.usual + QUIET - outlet.planned < needed  # or the night has news
-        matters = max(suspected, self._blind * is_cheap) > self._harmless and self._ordinary < 1
-        return matters and min(2 * needed, self._most_exposure) <= _SPARE * spare
+        matters = max(suspected, self._blind) > self._harmless and self._ordinary < 1
+        return matters and min(2 * self._needed(), self._most_exposure) <= _SPARE * spare
 
-    async def crowds(self, suspected: float, spare: float, ceiling: float) -> tuple[Crowds, float]:
+    async def crowds(
+        self, suspected: float, spare: float, ceiling: float
+    ) -> tuple[Crowds | None, float]:
         """Those of long rows, and the most that a direction may have with one of shorter rows.
 
         No mix of the spares has more than the `ceiling`.
         Unless harm is `suspected`, it spends in full only if a first release leaves room for it.
+        A night without news spares half of that one too, and goes on only if it shows something.
         """
         share = max(_AIM * min(self._harmless / self._blind, 1 / 2), self._ordinary)
-        rows, longest = self._long_rows(share), self._strips.shape.longest
-
-        async def released(exposure: float) -> tuple[Array, float]:
-            return (await released_grams(self._strips, Sketch(rows, longest, exposure)))[0]
-
-        most = min(spare / 2, self._most_exposure)
-        first = min(self._needed() * (1 + _SHARPER * (suspected > self._harmless)), most)
-        second = min(_SHARPER * first, most - first)
-        gram, noise = await released(first)
-        if second > 0 and self._rivals(gram, noise, ceiling)[0] > self._level + self._harmless:
-            weight = second / (first + second)
-            gram += weight * ((await released(second))[0] - gram)
+        outlet, needed, unseen = self._strips.outlet, self._needed(), self.most(share)
+        end, limit = outlet.planned + spare, self._limit(suspected)
+        full = min((1 + _SHARPER) * needed, spare / 2, self._most_exposure)
+        first = full if suspected > self._harmless else min(needed, full)
+        left = outlet.usual + QUIET - outlet.planned  # negative if the night has news
+        if is_sparing := 0 < left < first and suspected <= self._harmless:
+            first = max(left, first / 2)
+        gram, noise = await self._released(share, first)
+        rivals = self._rivals(gram, noise, ceiling, limit)
+        if is_sparing and self._likely(gram, noise) < _HINT * self._harmless:
+            return None, max(unseen, float(rivals[0]))
+        if (second := full - first) > 0 and rivals[0] > self._level + self._harmless:
+            weight = second / full
+            gram += weight * ((await self._released(share, second))[0] - gram)
             noise *= math.sqrt(1 - weight)
-        found = Crowds(self._values, self._rivals(gram, noise, ceiling), self._lacking(gram, noise))
-        return found, self.most(share)
+            rivals = self._rivals(gram, noise, ceiling, limit)
+        is_new = suspected > self._harmless and self._strips.job.layout.inherited > 0
+        lacking = await self._lacking(gram, noise, is_new, end - outlet.planned)
+        return Crowds(self._values, rivals, lacking), unseen
 
-    def _rivals(self, gram: Array, noise: float, ceiling: float) -> Array:
-        """The most that directions outside the components may have, the largest first."""
+    async def _released(self, share: float, exposure: float) -> tuple[Array, float]:
+        """The Gram matrix of the `_long_rows`, and the deviation of its noise off the diagonal."""
+        sketch = Sketch(self._long_rows(share), self._strips.shape.longest, exposure)
+        return (await released_grams(self._strips, sketch))[0]
+
+    def _centred(self, gram: Array) -> Array:
+        """Less what unlike rows add: about the same to each spare, and more to each probe."""
         k, m = self._strips.k, self._strips.m
-        # Unlike rows add about the same to each spare, and more to each probe.
         blocks = gram[k:m, k:m], gram[m:-1, m:-1]
         usual = [np.median(np.linalg.eigvalsh(each)) if each.size else 0 for each in blocks]
-        whole = float(np.trace(blocks[1]))
-        gram = gram - np.diag(np.repeat([0, *usual, 0], [k, m - k, PROBES, 1]))
+        return np.asarray(gram - np.diag(np.repeat([0, *usual, 0], [k, m - k, PROBES, 1])))
+
+    def _likely(self, gram: Array, noise: float) -> float:
+        """The likely strength of the strongest crowd outside the components."""
+        k, m, gram = self._strips.k, self._strips.m, self._centred(gram)
+        outside, seen = (Spectrum.of(gram[start:, start:], noise) for start in (m, k))
+        return float(seen.likely[seen.standing].max(initial=outside.likely[0]))
+
+    def _rivals(self, gram: Array, noise: float, ceiling: float, limit: float) -> Array:
+        """The most that directions outside the components may have, the largest first."""
+        k, m = self._strips.k, self._strips.m
+        on_probes, gram = gram[m:-1, m:-1], self._centred(gram)
+        whole = float(np.trace(on_probes))
         hidden = min(Spectrum.of(gram[m:, m:], noise).most[0], self._blind)
         seen = Spectrum.of(gram[k:, k:], noise)
         crowds = seen.most[seen.standing]
         shares = np.square(seen.vectors[: m - k, seen.standing]).sum(axis=0)
-        if _is_like_chance(blocks[1]):  # then the probes hold no crowd that the look would show
+        if _is_like_chance(on_probes):  # then the probes hold no crowd that the look would show
             crowds = crowds / np.maximum(crowds * (1 - shares) / self._blind, 1)
         # Each row keeps its length, so what the probes hide of a shared part goes to its own part.
         # Allowing for that in a crowd that seems harmless would refuse cheap jobs.
-        shown = crowds * (1 - shares)
-        unshared = (whole - shown).clip(0) * (shown > self._harmless)
-        crowds += shown * (1 - _SHOWN) * unshared * reciprocal(shown + _SHOWN * unshared)
+        least = self._least_shown(seen.vectors[m - k : -1, seen.standing])
+        is_harmful = crowds * (1 - shares) > self._harmless
+        likely = np.where(least > _SHOWN, np.minimum(seen.likely[seen.standing], crowds), crowds)
+        shown = likely * (1 - shares)
+        unshared = (whole - shown).clip(0) * is_harmful
+        likely += shown * (1 - least) * unshared * reciprocal(shown + least * unshared)
+        crowds = np.maximum(crowds, np.minimum(likely, limit + crowds * shares))
         # Among the spares, the other rows have only what a crowd leaves of the ceiling.
         others = ceiling - crowds * shares
         crowds += shares * (others.clip(0, self._level) - self._level)
         return np.sort(self._level + np.r_[max([hidden, *crowds[:1]]), crowds[1:]])[::-1]
 
-    def _lacking(self, gram: Array, noise: float) -> float:
+    def _limit(self, suspected: float) -> float:
+        """The most that a crowd may have outside, however much of it these few probes hide.
+
+        If a night's look has shown no crowd, on far more probes, none is larger than it can miss.
+        """
+        is_calm = suspected < FEWEST * self._strips.shape.longest**2 and not self._longest.size
+        is_night = self._strips.job.layout.inherited > 0
+        return self._blind if is_night and is_calm else math.inf
+
+    def _least_shown(self, vectors: Array) -> Array:
+        """The least share of its square that a crowd shows along each of those mixes of the probes.
+
+        If it also stands out in the look, which has more probes, that tells how much is on these.
+        """
+        squares = np.square(self._longest[:PROBES].T @ vectors).max(axis=0, initial=0)
+        shares = squares * reciprocal(np.square(vectors).sum(axis=0)) * len(self._longest) / PROBES
+        return np.asarray((_ALL_SHOWN * shares).clip(_SHOWN, 1))
+
+    async def _lacking(self, gram: Array, noise: float, is_new: bool, spare: float) -> float:
         """What components that hold much of a crowd would gain by turning to its rest.
 
-        A search finds a crowd only roughly, and the check's cap then hides its residual.
+        A search finds a crowd only roughly, and the check's cap then hides its residual. But heavy
+        users have a residual too, which the other rows cancel. So it is measured again on all rows.
+        If a night suspects that a crowd `is_new`, its residual counts even if it may be noise.
         """
         k, values = self._strips.k, self._values
         inside, row = gram.diagonal()[:k], self._strips.shape.longest**2
-        squares = (np.square(gram[k:, :k]) - noise * noise).sum(axis=0)  # of their residuals
-        least = squares - _SURE * math.sqrt(2 * (len(gram) - k)) * noise * noise
+        least, squares = _residual_squares(gram[k:, :k], noise)
         # Unlike rows make little of a component, and a square of under `inside * row`.
-        are_alike = (least > inside * row) | ((least > 0) & (inside > values / 2))
-        squares = np.square(np.sqrt(squares.clip(0)) + _SURE * noise)  # the most that they may be
+        are_alike = (least > inside * row) | (((least > 0) | is_new) & (inside > values / 2))
         squares *= are_alike & (_SURE * math.sqrt(2) * noise < inside) & (inside < FEWEST * row)
         # Each turns in the plane that it spans with the rest of its rows.
         gaps = abs(values - self._level - squares * reciprocal(inside)) / 2
-        return float((np.sqrt(gaps * gaps + squares) - gaps).sum())
+
+        def gained(squares: Array) -> float:
+            return float((np.sqrt(gaps * gaps + squares / _MOSTLY_SHOWN) - gaps).sum())
+
+        exposure = self._most_exposure / 2
+        if gained(squares) > self._trifle and exposure < spare / 2:
+            whole, noise = await self._released(0, exposure)
+            squares = np.minimum(squares, _residual_squares(whole[k:, :k], noise)[1])
+        return gained(squares)
 
     def _needed(self) -> float:
         """The exposure at which noise alone would seldom leave room for a harmful crowd."""

@@ -161,7 +161,9 @@ async def fresh(strips: Strips, w: Block) -> Estimate:
 async def first(strips: Strips) -> Estimate:
     """A first job begins with the mean and with the widest items, and something of all others."""
     layout, m = strips.rows.layout, strips.m
-    widest = np.argsort(-strips.spreads, kind="stable")[:m]
+    widest = await strips.site.compute(
+        lambda: np.argsort(-strips.spreads, kind="stable")[:m].copy()
+    )
     length = np.sqrt(np.square(strips.items.mean).sum(keepdims=True))
 
     def start(strip: int) -> Array:

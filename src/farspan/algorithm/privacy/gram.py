@@ -1,4 +1,4 @@
-"""Rayleigh-Ritz on a released Gram matrix, whose cap is far higher than a pass's."""
+"""Rayleigh-Ritz on a noisy Gram matrix of scores, which is clipped far less than a pass."""
 
 import math
 from typing import NamedTuple

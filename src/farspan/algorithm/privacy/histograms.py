@@ -59,6 +59,16 @@ class Histogram(NamedTuple):
             rung += 1
         return float(self.heights[rung])
 
+    def excess(self, cap: float, most: float) -> float:
+        """The sum of what the sizes have over a cap, plus one deviation. None is over `most`.
+
+        It takes every bin as it was released, since rows too few to show can be far over the cap.
+        """
+        bins = slice(np.searchsorted(self.heights, most) + 1)
+        over = (np.minimum(self.heights[bins], most) - cap).clip(0)
+        found = max(float((self.noised[bins] * over).sum()), 0)
+        return found + self.deviation * math.sqrt(np.square(over).sum())
+
     def extended(self, most: float) -> "Histogram":
         """With the rows up to that size that noise may hide beyond the highest, in a heavy tail."""
         ratios = self.highest() / self.heights

@@ -233,6 +233,13 @@ async def counted(
     return await compute(_items, outlet, job, survey, seen, old, odds, offsets, more)
 
 
+def _total(seen: _Seen, most: float) -> float:
+    """Of all masses. Their noise can exceed that, so it is drawn towards the `most` it may be."""
+    noise = len(seen.mass) * seen.noise * seen.noise
+    total = float(seen.mass.sum())
+    return total + (most - total) * noise / (noise + most * most / 4)
+
+
 def _items(
     outlet: Outlet,
     job: Job,
@@ -279,7 +286,7 @@ def _items(
         full=np.flatnonzero(offsets),
         surge=float(np.square(sure).sum() * survey.value_bound / (sure.max() or 1)),
         recounted=recounted,
-        total=float(seen.mass.sum()),
+        total=_total(seen, outlet.entries * survey.value_bound),
     )
 
 

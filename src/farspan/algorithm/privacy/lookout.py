@@ -36,6 +36,7 @@ _EDGE = 2.2  # blurs. Noise takes one matrix in 4,000 beyond it.
 _SEEN = 2.5  # blurs: the rows in a crowd that shows, even if the directions hold a fifth of each
 _LENGTHS_MU_SQUARED = 2  # the most for a sum that shows a row's length
 _SURE = 2.5  # deviations
+_HINT = 3  # deviations of a rise along a known direction, from which it is worth a closer look
 _SAME = 0.25  # a squared cosine on the probes, from which two spikes are one trend
 _FEWEST_ROWS = 10  # that make an eigenvalue beyond the edge, at a mu of 1
 
@@ -98,6 +99,10 @@ class Trend(NamedTuple):
     least: float
     most: float
 
+    def tops(self, value: float) -> bool:
+        """Whether its rise alone is a deviation over that."""
+        return (self.rise + self.least) / 2 > value
+
     def is_held(self, directions: Array) -> bool:
         """Whether some of them, as by `Probes.along`, have much of it."""
         squares = np.square(directions @ self.along * reciprocal(bounded.row_lengths(directions)))
@@ -114,6 +119,8 @@ class Sight(NamedTuple):
     now: Lookout
     trends: list[Trend]  # since the last search, or ever if there was none
     standing: Array  # what the longest rows alone have along some directions, risen or not
+    longest: Array  # the unit mixes of the probes that stand out among those rows, now or earlier
+    hinted: float  # the most that a direction may have gained, of those that seem to have risen
     leads: Array  # mixes of the probes that have risen most, whether or not they stand out
     blind: float  # the largest rise that rows at the bound may have made unseen
     blurred: float  # a rise that other changes may hide
@@ -143,6 +150,10 @@ class _Spectrum(NamedTuple):
         """The strengths of what stands out. A strength s makes an eigenvalue s + blur ** 2 / s."""
         top = self.values[self.values > _EDGE * self.blur][:MOST_TRENDS]
         return np.asarray((top + np.sqrt(top * top - 4 * self.blur * self.blur)) / 2)
+
+    def spiked(self) -> Array:
+        """The directions of those."""
+        return self.vectors[:, : len(self.spikes())]
 
     def along(self, mix: Array) -> float:
         return float(mix @ self.matrix @ mix)
@@ -185,6 +196,17 @@ def _trends(
     return found[:MOST_TRENDS]
 
 
+def _hinted_rows(changes: list[_Spectrum], widths: Array, earlier: Array) -> float:
+    """The most rows that have joined a direction which stood out of an `earlier` band.
+
+    Along a known direction, a rise shows at under half the size that makes an eigenvalue stand out.
+    """
+    counted = _counted(changes[:2], widths[:2])
+    known = np.hstack([_Spectrum.of(band, 0).spiked() for band in earlier])
+    rows = max(map(counted.along, known.T), default=0)
+    return rows if rows > _HINT * _DISTORTION * counted.blur else 0
+
+
 def _standing(gram: Array, noise: float, earlier: Array) -> Array:
     """The strengths of what stands out of a matrix by itself.
 
@@ -210,9 +232,17 @@ def exposure_to_see(strips: Strips, rise: float) -> float:
 
 
 async def look(
-    strips: Strips, probes: Probes, frame: Frame, old: Lookout | None, exposure: float
+    strips: Strips,
+    probes: Probes,
+    frame: Frame,
+    old: Lookout | None,
+    ceiling: float,
+    exposure: float,
 ) -> Sight:
-    """`old` is what the last search left, if it `is_comparable`."""
+    """`old` is what the last search left, if it `is_comparable`.
+
+    A direction that has risen since is taken to have had no more than the `ceiling` then.
+    """
     bound, places = strips.survey.row_bound, np.tril_indices(PROBES)
     long = min(old.long * strips.scale, strips.shape.longest) if old else strips.shape.long
     edges = np.square([0, long / 2, long, _PROBED_LENGTH * strips.shape.longest])
@@ -239,9 +269,7 @@ async def look(
         earlier = np.array([bounded.triangle(each) for each in packed]) * (unit * old.unit**2)
         earlier *= np.clip(np.trace(grams[0]) / (np.trace(earlier[0]) or 1), 0.5, 2)
     changes = list(map(_Spectrum.of, grams - earlier, noises))
-    trends = _trends(
-        changes, np.diff(edges), _Spectrum.of(earlier.sum(axis=0), 0), frame.values[-1]
-    )
+    trends = _trends(changes, np.diff(edges), _Spectrum.of(earlier.sum(axis=0), 0), ceiling)
     standing = _standing(grams[-1], noises[-1], earlier[-1])
     leads = np.column_stack([band.vectors[:, rank] for rank in range(3) for band in changes[::-1]])
     blurred = 2 * sum(
@@ -250,7 +278,10 @@ async def look(
     )
     blind = _SEEN * _counted(changes, np.diff(edges)).blur * strips.shape.longest**2
     whole = grams.sum(axis=0), math.hypot(*noises)
-    return Sight(now, trends, standing, leads, blind, blurred, outside, *whole)
+    longest = np.hstack([_Spectrum.of(each[-1], 0).spiked() for each in (grams, earlier)])
+    rows = max([_hinted_rows(changes, np.diff(edges), earlier), *(each.rows for each in trends)])
+    hinted = min(rows * strips.shape.longest**2, blind)  # a larger rise is measured well enough
+    return Sight(now, trends, standing, longest, hinted, leads, blind, blurred, outside, *whole)
 
 
 async def long_squares(strips: Strips, long: float, exposure: float) -> tuple[float, float]:

@@ -30,12 +30,12 @@ class Top(NamedTuple):
     unsure: float  # by which an item outside may top the weakest unnoticed
     residual: float  # a usual one's length, with no allowance for the check's noise
 
-    def drowns(self, value: float) -> float:
-        """From 0 to 1: whether a component's value is within half a residual of the spares'.
+    def drowns(self, values: Array) -> Array:
+        """From 0 to 1: whether each component's value is within half a residual of the spares'.
 
         If it is clear of them, the passes have found it, and would have found a stronger one too.
         """
-        return float(np.interp(value - self.middle, [self.residual / 4, self.residual / 2], [1, 0]))
+        return np.interp(values - self.middle, [self.residual / 4, self.residual / 2], [1, 0])
 
 
 class Outside(NamedTuple):
@@ -85,8 +85,9 @@ class Outside(NamedTuple):
         return self.level + _eigenvalues(values - self.level, residuals, reach, slopes)
 
     def at_worst(self, values: Array, residuals: Array, top: Top) -> Array:
-        """The same, if one component hides a lone direction that noise has kept the passes from.
+        """The same, if components hide lone directions that noise has kept the passes from.
 
+        Those are the components that it drowns, and the one that would gain most.
         Of all spreads with a semicircle's mean, variance and end, the one that gains most has a
         fifth of its weight at that end: it is the Gauss-Radau rule with two nodes.
         """
@@ -97,9 +98,9 @@ class Outside(NamedTuple):
 
         most = self.level + _eigenvalues(values - self.level, residuals, reach, slopes)
         lifted = self.lifted(values, residuals, top, _RANDOM_EDGE)
-        worst = np.argmax(most - lifted)
-        lifted[worst] = most[worst]
-        return lifted
+        hiding = top.drowns(values)
+        hiding[np.argmax(most - lifted)] = 1
+        return np.asarray(lifted + hiding * (most - lifted))
 
     def _reach(self, residuals: Array, top: Top, edge: float) -> Array:
         """How far the variance along each residual may top the level.

@@ -5,6 +5,8 @@ move less than their noise will cost, and then spend what is left.
 
 A large job does that in two *leaps*, if its components are clear of what chance gives a direction.
 A pass then leaves little of the noise in its directions, so more passes would gain almost nothing.
+Its cheap passes go without masks. Where their noise would hide how far the directions move, it
+makes a fixed number of them.
 """
 
 import numpy as np
@@ -17,7 +19,9 @@ _MOST_PASSES = 40
 _GROWTH = 1.15, 1.5  # of the exposure from pass to pass: while they move far, and then
 _RATES = 0.2, 0.85  # the least and most that a pass moves of what the last one did
 CLEAR = 0.5  # of the weakest component: the most that chance gives a direction, for passes to leap
-_FIRST_LEAP = 0.25  # of the exposure that is left
+_FIRST_LEAP = 0.15  # of the exposure that is left
+_NOISY_OPENING = 4  # the fewest passes before the leaps, where noise hides their moves
+_CLEAR_OPENING = 3  # of those, the fewest that find the components clear
 _OPENED = 0.1  # about what the opening passes move
 _FAR, _WORTH = 4, 0.25  # times the noise's cost: what further passes may gain
 _DEAR = 0.2 * MAX_PRIVACY_COST  # a cost of noise, from which a first job spends more
@@ -36,8 +40,11 @@ class Pace:
         horizon: float,
         opening: int,
         count: int | None,
+        spares_masks: bool,
     ) -> None:
-        self._has_leapt = False
+        self._has_leapt, self._spares_masks = False, spares_masks
+        self._clear_passes = 0
+        self.is_early = opening > 0 and not count  # whether later passes will undo the next's noise
         self._outlet, self._loss, self._count, self._opening = outlet, loss, count, opening
         self._end, self._least, self._passes = (
             outlet.planned + whole,
@@ -67,11 +74,15 @@ class Pace:
         if self._count:
             return self._passes == self._count
         far = self.missed is None or (self.is_moving and self.missed > _FAR * cost)
+        own_cost = self._own_cost(cost)
+        if self._spares_masks and self.missed is None and own_cost > self._loss:
+            far = not self._ends_noisy_opening(may_leap)
+        self.is_early &= far
         left = max(self._end - self._outlet.planned, 0)
         if self._may_extend and not far and cost > _DEAR:  # the nights will long rest on it
             more, self._may_extend = _MORE * max(spare - left, 0), False
             self._end, left = self._end + more, left + more
-        settled = not self.is_moving and cost < self._loss / 4
+        settled = not self.is_moving and own_cost < self._loss / 4
         if settled or (self._has_leapt and not far and left < self._least):
             return True
         self._has_leapt = may_leap and not far and left >= self._least
@@ -84,3 +95,23 @@ class Pace:
         if self.exposure < self._least and self._opening and self.is_moving:
             self.exposure = min(_FURTHER * spare, _MOST_EXPOSURE)
         return self.exposure < self._least or self._passes == _MOST_PASSES
+
+    def _ends_noisy_opening(self, may_leap: bool) -> bool:
+        """Whether the leaps begin. If they may still begin later, the opening gets longer."""
+        self._clear_passes += may_leap
+        if self._passes < _NOISY_OPENING or (may_leap and self._clear_passes < _CLEAR_OPENING):
+            self._opening = max(self._opening, self._passes)
+            return False
+        if may_leap:
+            self.moved = 0.0
+        return may_leap
+
+    def _own_cost(self, cost: float) -> float:
+        """The most that the last pass's noise costs by itself, in a job that spares masks.
+
+        The given `cost` is that of masked passes that spend the whole horizon.
+        """
+        if not self._spares_masks:
+            return cost
+        unmasked = self._outlet.crowding(False) / self._outlet.crowding(True)
+        return cost * unmasked * self.horizon / self.exposure

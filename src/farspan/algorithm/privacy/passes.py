@@ -25,7 +25,7 @@ _LOWEST_CAP = 0.02  # a quantile
 _WIDE_RANGE = 10  # the largest values over a usual row's largest
 _LEAST_SCORE = 2  # deviations, up to which no cap takes from such a value in the heaviest item
 _FREE = 0.05  # of the job's loss: noise that costs less than this is raised
-_CHEAP, _BULKY_CHEAP = 0.1, 4  # the same, of noise that is not worth the bytes of masks
+_CHEAP = 0.1  # the same, of noise that is not worth the bytes of masks in a small job
 _ROUNDING, _MOST_ROUNDING = 0.05, 0.16  # of the loss, and of what chance gives a line
 _UNEVEN, _MARGIN = 0.2, 1.5  # of a direction: what the cap may take beyond the usual, and a factor
 _FLATTEST = 30
@@ -88,7 +88,7 @@ class Dose(NamedTuple):
     cap: float | None = None  # on the white scores' parts, if the caller has picked one
     errors: Block | None = None  # in a large job: about the most that each value of the rest may be
     rough: bool = False  # as in `Route`
-    bare: bool = False  # whether the pass is not worth masks, however much noise they would save
+    bearable: float = 4.0  # of a large job's loss: noise that is not worth the bytes of masks
 
 
 class Product(NamedTuple):
@@ -192,10 +192,9 @@ async def product(strips: Strips, frame: Frame, dose: Dose) -> Product:
     if rows.layout.small:
         dear = strips.unshrunk_cost(bare[0], judged) > _CHEAP * loss
     else:
-        dear = (
-            strips.noise_cost(bare * dose.exposure / dose.horizon, judged)[0] > _BULKY_CHEAP * loss
-        )
-    masked = outlet.must_mask or (outlet.may_mask and dear and not dose.bare)
+        averaged = bare * dose.exposure / dose.horizon
+        dear = strips.noise_cost(averaged, judged)[0] > dose.bearable * loss
+    masked = outlet.must_mask or (outlet.may_mask and dear)
 
     sums, scores = strips.lines.capped(name, white, cap, shape.breadth, shape.least)
     longest = cap / shape.least

@@ -32,6 +32,7 @@ _BOUND = 1.25  # times the cost: what a version may miss
 _SLACK = 0.003  # about what it may miss beyond that
 _MODEL_ERROR = 1.15  # a margin on the residuals' squares, for the model of the spectrum outside
 _DEAR = 0.04  # a cost from which the worst case of that model counts in full
+_RECHECK = 0.03  # the exposure of each release with which a night questions its parent's cost
 _UNSURE = 1.5  # large values, by which an item outside may top the weakest spare unnoticed
 _UNSEEN = 4  # rows at the bound: a crowd that the noise of any look may hide
 _CUT = 1.5  # rows at the bound: what the caps may take from a direction unnoticed
@@ -56,6 +57,7 @@ class Found(NamedTuple):
     centre: Array  # the rows' mean scores
     outside: Outside
     rivals: list[Array]  # the values of some directions outside, in lists that may overlap
+    has_long_rows: bool  # whether `crowd.py` has measured them, and so any spare that caps have cut
 
 
 class Price(NamedTuple):
@@ -240,11 +242,12 @@ def _cost(strips: Strips, found: Found, loss: _Loss, deviations: float) -> float
         return float(missed / (captured + missed)) if captured else 1.0
 
     # The flatter the spectrum, the more a capped direction mixes with others and so hides.
-    residuals, cut = np.sqrt(_MODEL_ERROR * squares), _CUT * outside.flatness(weakest) ** 2
+    cut = 0 if found.has_long_rows else _CUT * outside.flatness(weakest) ** 2
+    residuals = np.sqrt(_MODEL_ERROR * squares)
     lifted = outside.lifted(values, residuals, top)
     likely = share(lifted, cut)
     # Noise that costs more than the default limit can hide a whole direction, or a whole row.
-    lone = top.drowns(values.min()) * (outside.at_worst(values, residuals, top) - lifted)
+    lone = top.drowns(values).max() * (outside.at_worst(values, residuals, top) - lifted)
     caution = float(np.interp(likely, [MAX_PRIVACY_COST, _DEAR], [0, 1])) * (deviations > 0)
     return likely + caution * max(share(lifted + lone, max(cut, 1)) - likely, 0)
 
@@ -293,18 +296,45 @@ def _is_faint(strips: Strips, found: Found) -> bool:
     return bool(found.outside.total and found.frame.values[: strips.k].min() < 2 * faint)
 
 
-async def _inherited(strips: Strips, found: Found) -> float:
-    """A dear parent's cost, less what the night has gained on it. Otherwise 0.
-
-    Only a first job measures the directions that the passes leave untried, and they stay missing.
-    """
+async def _inherited(strips: Strips, found: Found) -> tuple[float, bool]:
+    """A night's parent's cost, less what the night has gained on it. Also whether it was dear."""
+    if not strips.job.layout.inherited:
+        return 0, False
     parent, k = await strips.source.parent_solution(), strips.k
-    before = sum(parent.explained_variance) * strips.n * strips.scale * strips.scale
-    if parent.quality.privacy_cost <= MAX_PRIVACY_COST or not before:
-        return 0
+    cost = parent.quality.privacy_cost
+    if not (before := sum(parent.explained_variance) * strips.n * strips.scale * strips.scale):
+        return 0, False
     # Losses count as far as noise explains them. Otherwise, its gains would wear the cost away.
     now = max(found.frame.values[:k].sum(), before - _length(found.deviations[:k]), 0)
-    return float(1 - (1 - parent.quality.privacy_cost) * now / before)
+    return float(1 - (1 - cost) * now / before), cost > MAX_PRIVACY_COST
+
+
+async def _hidden(
+    strips: Strips, probes: Probes, probed: Block, found: Found, probing: Probing, cost: float
+) -> tuple[list[Array], float]:
+    """Rivals that no residual shows, and the least cost of a night that does not measure them.
+
+    A first job measures them. Its nights do so again if they may explain the parent's cost, since
+    that cost would otherwise stay for ever even if it came from noise.
+    """
+    outlet, frame, rivals = strips.outlet, found.frame, list[Array]()
+    is_first, is_dear = not strips.job.layout.inherited, cost > MAX_PRIVACY_COST
+    inherited, was_dear = await _inherited(strips, found)
+    left = 0.999 * outlet.most - outlet.planned
+    exposure, can_recheck = min(probing.usual, left / 2), left > 3 * _RECHECK
+    if can_recheck and inherited > _BOUND * cost + _SLACK:
+        rivals.append(await wide.crowds(strips, probes, frame, _RECHECK) + found.outside.level)
+        exposure = _RECHECK
+    if not _is_faint(strips, found):
+        return rivals, 0
+    is_afresh = is_first or (was_dear and can_recheck)
+    if exposure > 0 and (is_afresh or is_dear):
+        most, is_sure = await wide.half_held(strips, probed, frame, found.outside, exposure)
+        if is_sure or is_dear:
+            rivals.append(np.array([most]))
+    if exposure > 0 and is_afresh:
+        rivals.append(await wide.untried(strips, frame, exposure if is_first else _RECHECK))
+    return rivals, inherited * (was_dear and not is_afresh)
 
 
 async def price(strips: Strips, probes: Probes, found: Found, probing: Probing) -> Price:
@@ -325,17 +355,6 @@ async def price(strips: Strips, probes: Probes, found: Found, probing: Probing) 
     if exposure := _again(strips, found, probing, loss, first):
         seen = await _products(strips, probed, found, exposure, loss.capped / (values.sum() or 1))
     _, last = priced(seen)
-    if not _is_faint(strips, found):
-        return last
-    is_first, rivals = not strips.job.layout.inherited, list(found.rivals)
-    exposure = min(probing.usual, (0.999 * strips.outlet.most - strips.outlet.planned) / 2)
-    is_dear = last.cost > MAX_PRIVACY_COST
-    if exposure > 0 and (is_first or is_dear):
-        most, is_sure = await wide.half_held(strips, probed, found.frame, found.outside, exposure)
-        if is_sure or is_dear:
-            rivals.append(np.array([most]))
-    if exposure > 0 and is_first:
-        rivals.append(await wide.untried(strips, found.frame, exposure))
-    found = found._replace(rivals=rivals)
-    least = 0 if is_first else await _inherited(strips, found)
-    return last._replace(cost=max(priced(seen)[1].cost, least))
+    rivals, least = await _hidden(strips, probes, probed, found, probing, last.cost)
+    found = found._replace(rivals=found.rivals + rivals)
+    return last._replace(cost=max(priced(seen)[1].cost if rivals else last.cost, least))

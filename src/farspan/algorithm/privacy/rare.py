@@ -1,8 +1,8 @@
-"""Which items have so few rows that their lines would show single ones.
+"""Finds the items with so few rows that their sums could reveal single rows.
 
-An item of a few rows gets no line, and `bounded.Lines` limits a row's part of the lines of rare
-items. The stated epsilon rests on neither rule. They are what keeps rows from being rebuilt at the
-default limit: see journal/short-rows.md.
+The rarest items are left out of every pass, and `bounded.Lines` limits a row's total contribution
+to the other rare ones. The stated epsilon depends on neither rule. They are what defeats the
+reconstruction test at the default limit: see journal/short-rows.md.
 """
 
 import math

@@ -1,9 +1,12 @@
-"""The signal in each item's evidence, and its rating: the expected cosine with the exact loadings.
+"""Estimates each item's loadings from its noisy sums, and their expected cosine with exact ones.
 
-A rating has two factors. One is how far the line stands out of its own noise. The other is how near
-its components are to exact PCA's, which on a flat spectrum may have quite other ones.
-Those come from a model of the noise. `ceilings` lowers them to what the result's check bears out.
+That cosine, the item's rating, has two factors. One is how far the item's sums stand out from their
+noise. The other is how close the components are to those of exact PCA, which can be quite different
+on a flat spectrum. Both come from a model of the noise, and `ceilings` later lowers the ratings to
+what the final check supports.
 """
+
+import math
 
 import numpy as np
 
@@ -12,7 +15,7 @@ from farspan.algorithm.privacy.bounded import row_lengths
 from farspan.algorithm.privacy.strips import Strips
 from farspan.arrays import Array, reciprocal
 from farspan.concurrency import both
-from farspan.dataflow.blocks import Block, mapped
+from farspan.dataflow.blocks import Block, inner, mapped, mixed
 from farspan.kernels.lines import peaks, scaled, weighted_squares
 from farspan.specs import MIN_RELIABILITY
 
@@ -22,6 +25,7 @@ _TURNING = 0.5  # of a component's noise: about the part that turns it towards i
 _COUNTED = 2.5  # deviations of a mass, under which its item may have no row
 _UNCOUNTED = 0.58  # the most for such an item, as the error of its mean can pass for signal
 _CLEAR = 0.7  # the cosine of a line that is half signal
+_LONGEST = 3  # times its noise: the most that a line counts for when that noise is measured
 
 
 def _guiding(strips: Strips) -> Array:
@@ -44,6 +48,31 @@ def _agreements(values: Array, unfloored: Array, errors: Array) -> Array:
     return np.asarray(cosines * np.sqrt(own.clip(0) / values[:k]))
 
 
+async def _noise_of_drowned(strips: Strips, table: Block, deviations: Array) -> Array | None:
+    """The covariance of the lines that are too faint for any signal, over their stated noise.
+
+    The table has one variance for a whole line. That goes wrong where noise drowns nearly all
+    items, as the directions' values then swing from pass to pass. Other jobs get None.
+    """
+    items, width = strips.items, len(deviations)
+    faint = (items.mass < _COUNTED * items.doubts) & np.isfinite(strips.scales)
+    if (count := np.count_nonzero(faint)) <= width:
+        return None
+
+    def sums(strip: int, table: Array) -> Array:
+        lines = table[strips.of(faint, strip)].astype(np.float64)
+        precisions = 1 / lines[:, -1:].clip(1e-37)
+        white = lines[:, :-1] * deviations * np.sqrt(precisions)
+        white /= (row_lengths(white) / (_LONGEST * math.sqrt(width))).clip(1)[:, None]
+        white = white.astype(np.float32)
+        return np.append(inner(white, white), precisions.sum())
+
+    found = await strips.sum(sums, table) / count
+    # A line's signal is about its item's mean magnitude at most, and these share all the values.
+    mean = strips.outlet.entries * strips.survey.usual_value * strips.scale / (count * strips.n)
+    return found[:-1].reshape(width, width) if mean * mean * found[-1] < 1 else None
+
+
 async def rated(strips: Strips, table: Block, values: Array, unfloored: Array, last: bool) -> Block:
     """From the table of an `Estimate`: each item's signal, and then its rating or 0.
 
@@ -51,6 +80,26 @@ async def rated(strips: Strips, table: Block, values: Array, unfloored: Array, l
     has one of `MIN_RELIABILITY` at least, as it captures variance even if exact PCA has other
     components.
     """
+    deviations = np.sqrt(values / strips.n)
+    if (noise := await _noise_of_drowned(strips, table, deviations)) is None:
+        return strips.kept(await _rated(strips, table, values, unfloored, last))
+    variances, axes = await strips.site.compute(np.linalg.eigh, noise)
+    excess = np.sqrt(variances.clip(1))
+
+    def stretched(lines: Block, factors: Array) -> Block:
+        """Along those axes. The last column stays."""
+        mix = np.eye(lines.width)
+        mix[:-1, :-1] = deviations[:, None] * (axes * factors @ axes.T) / deviations
+        return mixed([lines], mix)
+
+    found = await _rated(strips, stretched(table, 1 / excess), values, unfloored, last)
+    return strips.kept(stretched(found, excess))
+
+
+async def _rated(
+    strips: Strips, table: Block, values: Array, unfloored: Array, last: bool
+) -> Block:
+    """`rated`, for a table whose noise is no more than it states."""
     k, m, deviations = strips.k, len(values), np.sqrt(values / strips.n)
 
     def noises(table: Array) -> Array:
@@ -109,4 +158,4 @@ async def rated(strips: Strips, table: Block, values: Array, unfloored: Array, l
     kept = (np.square(in_whole.shares) * squares).sum() * np.square(1 / deviations).mean()
     errors = (errors + 1e-9) / np.clip(kept, 1e-9, 1)  # short directions will be made longer
     agreements = _agreements(values, unfloored, errors)
-    return strips.kept(mapped(m + 1, signal, table))
+    return mapped(m + 1, signal, table)

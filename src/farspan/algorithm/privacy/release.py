@@ -1,8 +1,9 @@
-"""The one way in which anything that is made from rows leaves a site in a private job.
+"""The Gaussian mechanism, through which every sum of rows leaves a site in a private job.
 
-A release pays first. It then adds Gaussian noise to the site's exact integer sums, rounds, and
-masks. The noise is keyed by the site's secret and by all that decides the sums. So a resumed job
-has the same bits, and two different sums never share a draw.
+A release is first charged to the privacy budget. It then adds Gaussian noise to the site's exact
+integer sums, rounds them, and may mask them for secure aggregation. The noise is derived from the
+site's secret and from everything that determines the sums. A resumed job therefore sends identical
+messages, and two different sums never get the same noise.
 """
 
 import math
@@ -35,6 +36,7 @@ from farspan.sums.masked import Masks, covered_bytes, public_key, unmasked
 _STEP = 0.5  # of a site's noise. On a coarser grid, the total would show how each site rounded.
 _ROUGH_STEP = 1.25  # the same. Under masks, it comes from dropping bits of a finer grid.
 _DROPPED_BITS = 2
+_HALF_STEP_SITES = 3, 5, 6  # whose totals keep their stated variance to 2% at half a deviation
 _SLACK = 1 + 2.0**-16  # on every bound, for float64's rounding of lengths and of integer sums
 _TAILS = 8  # deviations of the total's noise that its bits must hold
 _COUNT_SHARE = 0.01  # of the usual mu squared, for the number of rows
@@ -166,7 +168,8 @@ class Outlet:
         """Without a `route`, the sum has one part, which each site sends to all."""
         site, number = self.site, self._rounds[_ANSWERS[kind]]
         self._rounds[_ANSWERS[kind]] += 1
-        bound, line = sums.bound * _SLACK, sums.line_bound * _SLACK
+        exposure = float(exposure)  # numpy's floats cannot be put in a ledger or a manifest
+        bound, line = float(sums.bound) * _SLACK, float(sums.line_bound) * _SLACK
         breadth = self.most_breadth if line else self.breadth
         deviation = max(line, bound / math.sqrt(breadth)) / math.sqrt(exposure)
         assert 0 < deviation < math.inf, f"the noise of {kind} has the deviation {deviation}"
@@ -278,18 +281,21 @@ class _Wire(NamedTuple):
     def answer_steps(self, part: int) -> Array:
         """Of the total's.
 
-        A coarse one is an odd multiple of the sites' step. Any other would round the total
-        unevenly, and a few percent of unstated variance pass for signal in a wide line.
+        Most are odd multiples of the sites' step. Another may round the total unevenly, and a
+        few percent of misstated variance pass for signal in a wide line, or hide its signal.
         """
         steps, deviations = self._sent_steps(part), np.sqrt(self._arriving(part))
-        if self.route and self.route.coarse:
-            return np.asarray((2 * (deviations // (2 * steps)) + 1) * steps)
-        return np.asarray(_STEP * deviations) if self.route else steps
+        if not self.route:
+            return steps
+        wanted = deviations if self.route.coarse else _STEP * deviations
+        if self._keeps_half_step:
+            return np.asarray(wanted)
+        return np.asarray((2 * (wanted // (2 * steps)) + 1) * steps)
 
     def variances(self, part: int) -> Array:
         """As in `Released`."""
         rounding = np.square(self.answer_steps(part))
-        if not self.route or self.route.coarse:
+        if not self._keeps_half_step:
             rounding -= np.square(self._sent_steps(part))
         return np.asarray(self._arriving(part) + rounding / 12)
 
@@ -355,6 +361,11 @@ class _Wire(NamedTuple):
 
     def _packed(self, integers: Array) -> bytes:
         return pack(*nibbles.split(integers)) if self._is_residual else pack(narrowest(integers))
+
+    @property
+    def _keeps_half_step(self) -> bool:
+        is_fine = self.route is not None and not self.route.coarse
+        return is_fine and self.outlet.private_sites in _HALF_STEP_SITES
 
     @property
     def _is_residual(self) -> bool:

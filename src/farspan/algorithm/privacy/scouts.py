@@ -22,6 +22,7 @@ from farspan.algorithm.privacy import (
     passes,
     shrink,
     variances,
+    wide,
 )
 from farspan.algorithm.privacy.estimate import Estimate, Step
 from farspan.algorithm.privacy.gram import Ritz
@@ -62,6 +63,9 @@ _SCRAMBLING = 0.5  # of a value: the noise from which a merge would mix the scou
 _STAYING = 1 / 3  # of a rise: what a search that has failed leaves outside
 _FALLEN = 0.7  # of a component's value: what a check may leave of it unquestioned
 _CLIMBING = 1.08  # times its last value: a scout that another pass would improve
+_MERGE_SHARE = 0.25  # of the exposure that is left, for a merge of wide items, which has no cap
+_MOST_MERGE = 3  # times a look's exposure, for the same
+_SPLIT = 0.1  # of a trend's direction: the least that each part has, if a merge splits it
 _BLURRED = 0.8  # of the weakest component: a blur that may hide a trend
 
 
@@ -78,7 +82,7 @@ class _Search(NamedTuple):
         A search with little exposure can take noise for a trend, and so can the look after it.
         """
         weakest, gained = self.values[-1], max(values.sum() - self.values.sum(), 0)
-        strong = [each for each in self.trends if (each.rise + each.least) / 2 > weakest]
+        strong = [each for each in self.trends if each.tops(weakest)]
         is_lost = gained < sum(each.rise - weakest for each in strong) / 2
         lost = [each for each in strong if is_lost and not each.is_held(components)]
         return [each.most - gained / len(lost) for each in lost]
@@ -97,6 +101,7 @@ class Watch:
     def __init__(self, strips: Strips, probes: Probes, old: Lookout | None, worth: float) -> None:
         self._strips, self._probes, self._worth = strips, probes, worth
         self.kept = old if old and lookout.is_comparable(strips, old) else None
+        self._inherited_squares = old.squares if old else None
         self._long_squares: tuple[float, float] | None = None
         self.hidden = np.zeros(0)  # the most that some directions outside may have
         self.unseen = 0.0  # the same for one with a crowd that the job has not ruled out
@@ -115,9 +120,7 @@ class Watch:
         self._spare = max(self._spare, spare)
         if not close:
             await self._first_look(found, usual, step)
-        if close or (
-            usual < step and (self._notable(found) or self._risen() > self._weakest(found))
-        ):
+        if close or (usual < step and self._has_glimpsed(found)):
             await self._look(found, max(usual, step))
         sharper = 0 if first else self._exposure * self._room(found.frame).look_shortfall()
         if 0 < sharper <= _CROWD_STEPS * step:
@@ -152,7 +155,7 @@ class Watch:
             self.unseen = room.most()
             return np.maximum(self.hidden, ranked([self._risen() * is_night])), None
         crowds, self.unseen = await room.crowds(self._suspected(), spare, ceiling)
-        if self.kept:  # later nights go on seeing a harmful crowd as a rise
+        if self.kept and crowds:  # later nights go on seeing a harmful crowd as a rise
             self.kept = self._with_long_squares(self.kept, less=room.harm(crowds))
         return self.hidden, crowds
 
@@ -165,7 +168,12 @@ class Watch:
 
     async def admitted(self, found: Estimate, w: Block, values: Array, exposure: float) -> Estimate:
         """Merges directions with those values into a first job's, and then looks anew."""
-        found = await _merged(self._strips, found, [_Scouts(w, values)], exposure, capped=False)
+        strips, more = self._strips, await wide.companions(self._strips, found.frame)
+        # Without a cap, a direction's noise grows with the value that its scores are divided by.
+        scouts = [_Scouts(each, np.full(each.width, values.min())) for each in (w, more)]
+        left = 0.999 * strips.outlet.most - strips.outlet.planned
+        merging = float(np.clip(_MERGE_SHARE * left, exposure, _MOST_MERGE * exposure))
+        found = await _merged(strips, found, scouts, merging, capped=False)
         self.kept = None
         return await self.searched(found, exposure, 0, False)
 
@@ -191,7 +199,8 @@ class Watch:
         tops = any(each.values[0] > self._weakest(found) for each in strong)
         if strong or scouts:
             unseen = tops and any(each.rows < crowd.FEWEST for each in notable) and bool(self.kept)
-            found = await _merged(strips, found, strong + scouts, step, capped=not unseen)
+            rising = len(seen.trends) if self.kept else 0
+            found = await _merged(strips, found, strong + scouts, step, not unseen, rising)
             await self._look(found, step if self.kept else _FIRST_STEPS * step)
 
         trends, weakest = self.sight.trends if self.kept else [], self._weakest(found)
@@ -202,7 +211,9 @@ class Watch:
                 for a in trends
                 if (a.least if self._is_findable(a, found, step) else a.most) > weakest
             ]
-            self.kept = self.kept if left else self.sight.now
+            # Unless it is replaced, every later night searches for those spares.
+            if not self._notable(found, left):
+                self.kept = self.sight.now
         elif tops:  # so the rest of the trend would add to a component
             _, rest = staying
             left = [rest._replace(most=max(rest.most, weakest + rest.rise))]
@@ -214,8 +225,11 @@ class Watch:
         return found
 
     async def _look(self, found: Estimate, exposure: float) -> None:
+        # No row has joined a trend since this job's own search, so only a lost direction can rise.
+        is_own = self.kept and self.kept.squares != self._inherited_squares
+        ceiling = 0.0 if is_own else float(found.frame.values[-1])
         self.sight = await lookout.look(
-            self._strips, self._probes, found.frame, self.kept, exposure
+            self._strips, self._probes, found.frame, self.kept, ceiling, exposure
         )
         self._exposure = exposure
         self._note_long_squares()
@@ -276,14 +290,26 @@ class Watch:
     def _weakest(self, found: Estimate) -> float:
         return float(found.frame.values[self._strips.k - 1])
 
-    def _notable(self, found: Estimate) -> list[Trend]:
-        """Those that may top a component, or add much to one."""
-        weakest, whole = self._weakest(found), found.frame.values[: self._strips.k].sum()
+    def _trifle(self, found: Estimate) -> float:
+        return self._worth * float(found.frame.values[: self._strips.k].sum())
+
+    def _has_glimpsed(self, found: Estimate) -> bool:
+        """Whether a closer look may show a trend that tops a component."""
+        weakest, hinted = self._weakest(found), found.frame.values[-1] + self.sight.hinted
+        is_hinted = self.kept and hinted > weakest + self._trifle(found)
+        return bool(is_hinted or self._notable(found) or self._risen() > weakest)
+
+    def _notable(self, found: Estimate, trends: list[Trend] | None = None) -> list[Trend]:
+        """Those that may gain more than a trifle, or have clearly risen over a component.
+
+        By default, they are picked from the trends in sight.
+        """
+        weakest, trifle = self._weakest(found), self._trifle(found)
         return [
             each
-            for each in self.sight.trends
-            if max(each.most - weakest, each.rise - RISE * weakest if self.kept else 0)
-            > self._worth * whole
+            for each in (self.sight.trends if trends is None else trends)
+            if each.most - weakest > trifle
+            or (self.kept and (each.rise - RISE * weakest > trifle or each.tops(weakest)))
         ]
 
 
@@ -462,10 +488,33 @@ async def _stepped(
     return w, values
 
 
+def with_whole_trends(found: Ritz, m: int, count: int) -> tuple[Array, Array]:
+    """The mix and the values of the m directions that a merge keeps. The scouts follow m old ones.
+
+    Rayleigh-Ritz mixes a trend with the spares of about its strength, so the best m directions may
+    hold only half of it. As the trend grew, the other half would cost far more than its residual
+    suggests. So if one of the `count` best scouts is split, its rest takes a spare's place.
+    """
+    values, mix = found.values, found.mix
+    best = np.linalg.eigh(mix[m:] * values @ mix[m:].T).eigenvectors[:, ::-1][:, :count]
+    trends = mix[m:].T @ best  # each as a mix of the found directions
+    dropped = np.square(trends[m:]).sum(axis=0)
+    trends = trends[:, np.minimum(dropped, 1 - dropped) > _SPLIT]
+    whole = m - trends.shape[1]
+    rests = np.linalg.qr(trends[whole:]).Q
+    strengths, turn = (a[..., ::-1] for a in np.linalg.eigh(rests.T * values[whole:] @ rests))
+    return np.c_[mix[:, :whole], mix[:, whole:] @ rests @ turn], np.r_[values[:whole], strengths]
+
+
 async def _merged(
-    strips: Strips, old: Estimate, scouts: list[_Scouts], exposure: float, capped: bool = True
+    strips: Strips,
+    old: Estimate,
+    scouts: list[_Scouts],
+    exposure: float,
+    capped: bool,
+    rising: int = 0,
 ) -> Estimate:
-    """The best directions of both."""
+    """The best directions of both. The scouts have searched for so many `rising` trends."""
     m, a, values = strips.m, old.frame, np.concatenate([each.values for each in scouts])
     w = mixed([each.w for each in scouts], np.eye(len(values)))
     b, _ = await estimate.framed(strips, w, values, a)
@@ -478,8 +527,9 @@ async def _merged(
     if capped and blur > _SCRAMBLING and best < (2 + blur) * a.values[strips.k - 1]:
         b.drop()
         return old
-    values = estimate.floored(strips, found.values[:m], strips.k)
-    order = estimate.beside_noise(found.mix[:m, :m], a.values, values)
-    order = np.vstack([order, np.pad(found.mix[m:, :m], ((0, 0), (0, 1)))])
+    mix, values = with_whole_trends(found, m, min(rising, (m - strips.k) // 2))
+    values = estimate.floored(strips, values, strips.k)
+    order = estimate.beside_noise(mix[:m], a.values, values)
+    order = np.vstack([order, np.pad(mix[m:], ((0, 0), (0, 1)))])
     step = Step(strips.kept(mixed([old.table, b.w], order)), values, 0, 0)
     return await estimate.settled(strips, step, True)

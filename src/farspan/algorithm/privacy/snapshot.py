@@ -1,4 +1,4 @@
-"""Turns a site's snapshot into a private job's bounded matrix."""
+"""Turns a site's snapshot into the matrix of clipped rows on which a private job works."""
 
 import math
 from functools import cache, partial
@@ -11,7 +11,7 @@ from farspan.algorithm.privacy import bounded, items, rare
 from farspan.algorithm.privacy.items import Items
 from farspan.algorithm.privacy.release import Outlet
 from farspan.algorithm.privacy.strips import Strips
-from farspan.algorithm.privacy.survey import Survey, longest, picked_bound, surveyed
+from farspan.algorithm.privacy.survey import Survey, of_centred, picked_bound, surveyed
 from farspan.algorithm.snapshot import Snapshot
 from farspan.arrays import Array
 from farspan.codec.exact import pack
@@ -104,10 +104,9 @@ class BoundedSnapshot(Snapshot):
             return within.rewritten(f"centred by {factor}", change, releases=False)
 
         async def survey_of(factor: float) -> Survey:
-            sizes = _sizes(centred(factor), 0, 2)
-            length = await longest(outlet, shards, sizes, bound)
+            found = await of_centred(outlet, shards, _sizes(centred(factor), 0, 2), bound)
             centred(factor).raw.drop()
-            return await surveyed(outlet, shards, sizes, length)
+            return found
 
         about, others = await survey_of(1), await survey_of(0)
         factor = math.ldexp(1, math.frexp(others.value_bound / about.value_bound)[1] - 1)
@@ -119,6 +118,7 @@ class BoundedSnapshot(Snapshot):
         centred(factor).raw.drop()
         counted = counted.over(units)
         counted.mean[full] = bounded.on_grid(counted.mean[full], bounded.grid(survey.row_bound))
+        about = about._replace(cut_off=max(about.cut_off, scaled.cut_off))
         return about._replace(row_bound=bound, bounded_share=survey.bounded_share), counted
 
     async def _digest(self, raw: Matrix) -> Array:
@@ -129,12 +129,12 @@ class BoundedSnapshot(Snapshot):
             return np.frombuffer(key.derive(shard).digest(tiles), np.uint16).astype(np.float64)
 
         async def term(shard: int) -> Deferred:
-            return partial(of_shard, shard, await raw.raw(shard))
+            return partial(np.asarray, await raw.walk(raw.raw, shard, partial(of_shard, shard)))
 
         async def make() -> bytes:
             return pack(await summed())
 
-        summed = total(self._site, "digest", raw.raw.units, term, read_bytes=raw.walk_bytes)
+        summed = total(self._site, "digest", raw.raw.units, term)
         return (await note(self._site, "digest", 0, make)).arrays(("f8", 16))[0]
 
     async def _note_bounded(

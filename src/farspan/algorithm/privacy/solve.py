@@ -4,7 +4,7 @@ import numpy as np
 
 from farspan.accountant import DELTA, epsilon_of
 from farspan.algorithm.parent import read_parent
-from farspan.algorithm.privacy import ceilings, forecast, state, variances
+from farspan.algorithm.privacy import ceilings, decay, forecast, state, variances
 from farspan.algorithm.privacy.course import ENOUGH, Course
 from farspan.algorithm.privacy.estimate import Estimate
 from farspan.algorithm.privacy.passes import Frame
@@ -19,13 +19,15 @@ _KEPT_IN_FRAME = 0.5  # of a direction
 
 
 async def solve(strips: Strips) -> Components:
-    """Refuses the job if its forecast or its measured cost is over the limit."""
+    """Refuses the job if its forecast or its measured cost is over the limit, or if it decayed."""
     source, warm = strips.source, strips.job.layout.inherited > 0
     await strips.measure()
     course = Course(strips, await source.parent_solution() if warm else None)
     found, measured = await course.run()
     forecast.refuse_if_dear(strips, measured.cost, measured.cost)
-    return await _components(course, found, measured)
+    components = await _components(course, found, measured)
+    await decay.refuse_if_decayed(strips, found.frame, course.variances, measured.cost)
+    return components
 
 
 async def _components(course: Course, found: Estimate, measured: Price) -> Components:
@@ -54,7 +56,8 @@ async def _components(course: Course, found: Estimate, measured: Price) -> Compo
     along_parent = await _along_parent(course, found.frame) if job.has_parent else None
     count, mass = await strips.sum(resolved, found.ratings)
     w = strips.kept(frame.w)
-    checked = await ceilings.lowered(strips, course.probes, w, values, found.ratings, measured)
+    rated = found.ratings, _earlier_ratings(course)
+    checked = await ceilings.lowered(strips, course.probes, w, values, *rated, measured)
     unseen = max(course.watch.unseen - float(values[:k].min()), 0)
     history = np.array(course.rounds)
     quality = Quality(
@@ -92,6 +95,19 @@ async def _components(course: Course, found: Estimate, measured: Price) -> Compo
         lookout=course.watch.kept,
         loud=strips.loud,
     )
+
+
+def _earlier_ratings(course: Course) -> Block:
+    """Those of a quiet night's parent. Any other job has zeros."""
+    strips = course.strips
+
+    async def of_parent(strip: int) -> Deferred:
+        packed = await read_parent(strips.site, strips.job.layout, strips.source, strip)
+        return lambda: np.nan_to_num(packed.reliability[strips.places(strip), None])
+
+    if course.is_quiet:
+        return Block(1, of_parent)
+    return strips.constant(lambda strip: np.zeros((len(strips.places(strip)), 1)), 1)
 
 
 async def _along_parent(course: Course, frame: Frame) -> Array:

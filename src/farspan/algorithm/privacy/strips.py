@@ -1,4 +1,4 @@
-"""The items whose lines cross in a private job, and work on matrices with a line for each."""
+"""Chooses the items that a private job's passes send, and works on their matrices by strip."""
 
 import math
 from collections.abc import Callable

@@ -29,7 +29,7 @@ class Survey(NamedTuple):
     bounded_share: float
     outgrown: bool
     value_bound: float  # on what a row adds to an item's sum
-    cut_off: float  # about the most that this takes from one sum
+    cut_off: float  # the most that the bounds take from one sum, as by `Histogram.excess`
     usual_value: float
     mean_square: float  # of a row
 
@@ -45,12 +45,17 @@ async def picked_bound(outlet: Outlet, name: str, shards: list[int], lengths: Bl
     return found.tail_end(min(_ABOVE[0], _ABOVE[1] * outlet.rows), _NO_BOUND)
 
 
-async def longest(outlet: Outlet, shards: list[int], lengths: Block, bound: float) -> float:
-    """A little over the longest of the `lengths` that shows. They are about the `bound` at most."""
-    relative = mapped(1, lambda _, own: own[:, :1] / bound, lengths)
+async def of_centred(outlet: Outlet, shards: list[int], sizes: Block, bound: float) -> Survey:
+    """`surveyed`, for rows that were within the `bound` before some columns were centred.
+
+    Their new bound is a little over the longest that shows. Others may be twice the old one long.
+    """
+    relative = mapped(1, lambda _, own: own[:, :1] / bound, sizes)
     name, exposure = f"longest {outlet.planned}", 2 * _SHARE * outlet.usual
     (found,) = await histograms(outlet, name, shards, relative, exposure)
-    return _MARGIN * found.highest() * bound
+    longest = _MARGIN * found.highest()
+    survey = await surveyed(outlet, shards, sizes, longest * bound)
+    return survey._replace(cut_off=survey.cut_off + found.excess(longest, 2) * bound)
 
 
 async def surveyed(outlet: Outlet, shards: list[int], sizes: Block, row_bound: float) -> Survey:
@@ -66,14 +71,12 @@ async def surveyed(outlet: Outlet, shards: list[int], sizes: Block, row_bound: f
     value = min(_HAIR * peaks.quantile(_WHOLE_VALUES), 1)
     square = lengths.counts @ np.square(lengths.middles.clip(0, 1)) / (lengths.counts.sum() or 1)
     square = float(square or value * value) * row_bound * row_bound
-    cut_off = peaks.counts @ (peaks.heights - value).clip(0)
-    cut_off += _SURE * peaks.deviation * (1 - value) * (cut_off > 0)  # for the tail's unseen end
     return Survey(
         row_bound,
         float(np.clip(over / outlet.rows, 0, 1)),
         over - _SURE * lengths.deviation > _OUTGROWN * outlet.rows,
         value * row_bound,
-        float(cut_off) * row_bound,
+        peaks.excess(value, 1) * row_bound,
         min(math.sqrt(square * outlet.rows / max(outlet.entries, 1)), value * row_bound),
         square,
     )

@@ -1,10 +1,11 @@
-"""The variances of a result's directions, and the total variance of the bounded rows.
+"""Estimates the variance along each direction of a result, and the clipped rows' total variance.
 
-A *try* releases the rows' squared scores on each direction, and their squared distances from the
-mean, under some caps. Low caps need little noise, but may cut rows that no histogram shows. As a
-cap only takes away, every try gives a lower bound. The first try has no cap but the row bound, so
-it also gives an upper one. The stated errors are the distances to those bounds, and each value is
-a weighted mean of the tries that keep them. journal/private-variances.md has the other ways.
+Each measurement, or *try*, releases the sums of the rows' squared scores and of their squared
+distances from the mean. Low clipping thresholds need little noise, but may clip rows that no
+histogram shows. Clipping only lowers a sum, so every try gives a lower bound. The first try clips
+only at the row bound, so it also gives an upper bound. The stated errors are the distances to those
+bounds, and each value is a weighted mean of the tries that agree with the bounds.
+journal/private-variances.md has the alternatives.
 """
 
 import math
@@ -19,6 +20,7 @@ from farspan.algorithm.privacy.passes import Frame
 from farspan.algorithm.privacy.strips import Strips
 from farspan.arrays import Array
 from farspan.dataflow.blocks import Block, mapped
+from farspan.kernels.dense import column_squares
 
 _UNCAPPED = 0.25  # of the exposure, for the first try
 _RAISED = 0.5  # the same, for each try with raised caps
@@ -34,6 +36,8 @@ _PRECISION = 1e-3  # a variance's relative deviation, below which no spare expos
 _HEADROOM = 1.15  # a cap, over the largest size that shows
 _TAIL = 2  # rows' worth, which such a cap takes from a usual tail
 _UNSEEN = 10  # deviations of a bin: the rows that an octave may have, though it does not show
+_BLIND = 0.1  # of the rows. A histogram that may hide more can miss all that have a component.
+_UNDERCOUNT = 2  # the factor by which such a histogram can understate the rows' usual value
 _RAISE = 256  # the largest factor on caps that have cut a crowd
 _SMALLEST_CROWD = 6  # rows, that raised caps have room for
 _FILLED = 3  # caps: a gain from which a crowd that spreads over several directions may be cut
@@ -66,6 +70,7 @@ class Variances(NamedTuple):
     trace: float
     error: float | None  # the most that a component's is off, relatively
     trace_error: float | None  # the same
+    is_blind: bool  # whether this is a night whose histogram may hide all of a component's rows
 
 
 class _Try(NamedTuple):
@@ -94,26 +99,57 @@ async def measured(
     tries = await (made := _Tries(strips, frame, centre, budget)).run()
     outside, doubt = _outside(strips, centre)
     values, deviations = _best(tries)
+    least, is_blind = deviations / 2, False
     if strips.job.layout.inherited:
         parent = await strips.source.parent_solution()
+        if is_blind := made.hidden_rows > _BLIND * n:  # the frame's values are then noisy too
+            stated = np.array(parent.explained_variance) * strips.scale * strips.scale * n
+            ranks = np.argsort(np.argsort(-expected, kind="stable"))
+            expected = np.minimum(expected, stated.take(ranks, mode="clip"))
         trace = parent.total_variance * strips.scale * strips.scale * (n - 1)
         before = np.append(expected, trace + outside[-1])
+        # Even a small share of so much noise would swamp what the parent knew.
+        is_drowned = (2 * deviations > before) & (abs(values - before) < _COVERED * deviations)
+        values, least = (np.where(is_drowned & (before > 0), before, a) for a in (values, least))
+        moves = (values - before)[:-1]
         unseen = made.unseen * (tries.values[0] > before - _SURE * tries.deviations[0])
         for own in slice(-1), slice(-1, None):
             values[own] = _blended(values[own], before[own], deviations[own], unseen[own])
+        if is_blind:  # the caps may have cut all values at once, so a joint move shows nothing
+            gains = np.where(abs(moves) > _COVERED * deviations[:-1], 1, _LEAST_GAIN)
+            chance = await _of_rare_items(strips, frame, min(made.hidden_rows, n / 2))
+            lowest = np.minimum(_UNDERCOUNT * chance, expected)
+            values[:-1] = np.maximum(expected + gains * moves, lowest)
     low = tries.low.max(axis=0) - outside - doubt
     high = tries.high[0] - outside + doubt
     live = np.r_[frame.mix.any(axis=0), True]
-    values = np.maximum((values - outside).clip(low, high), deviations / 2) * live
+    values = np.maximum((values - outside).clip(low, high), least) * live
     order = np.r_[_order(values[:-1], deviations[:-1], frame.values, k), -1]
     values, deviations, low, high = ((a * live)[order] for a in (values, deviations, low, high))
+    found = found.in_order(order[:-1])
+    if strips.job.layout.inherited and not budget.has_crowd:
+        # A spare that lies in a few rows can lose half to these caps. `found` had higher ones.
+        is_cut = (values + _SURE * deviations)[:-1] < found.values - found.errors
+        cut = k + np.flatnonzero(is_cut[k:])
+        values[cut] = np.minimum(found.values[cut], high[cut])
+        deviations[cut] = np.maximum(found.errors[cut] / _SURE, deviations[cut])
     values = _consistent(values, deviations, k)
     miscount = 1 + _COVERED * strips.outlet.rows_deviation / (n - 1) * np.array([1, -1])
     error, trace_error = (
         _relative(values[part], low[part], high[part], miscount) for part in (slice(k), [-1])
     )
-    result = Variances(values[:-1], deviations[:-1], float(values[-1]), error, trace_error)
-    return found.in_order(order[:-1]), result
+    total = float(values[-1])
+    return found, Variances(values[:-1], deviations[:-1], total, error, trace_error, is_blind)
+
+
+async def _of_rare_items(strips: Strips, frame: Frame, rows: float) -> Array:
+    """What the items of under so many rows give each direction by chance, going by their counts."""
+
+    def of_strip(strip: int, w: Array) -> Array:
+        is_rare = strips.of(strips.items.mass, strip) < rows * strips.survey.usual_value
+        return column_squares(w, np.sqrt(strips.of(strips.spreads, strip) * is_rare))
+
+    return await strips.sum(of_strip, frame.w)
 
 
 class _Tries:
@@ -127,6 +163,7 @@ class _Tries:
         self._shift = np.zeros(len(centre))  # about the rows' mean scores
         self._made: list[_Try] = []
         self.unseen = np.zeros(len(centre) + 1)  # what caps may take from a tail that noise hides
+        self.hidden_rows = 0.0  # that an octave of a histogram may have, though it does not show
         self._z = strips.kept(frame.z, strips.rows.shard_holders)
 
     async def run(self) -> _Try:
@@ -201,7 +238,8 @@ class _Tries:
         ]
         caps = (_HEADROOM * np.vstack([np.outer(units, ends[0]), ends[1]])).clip(0, farthest)
         seen = await self._try(caps.max(axis=1), scales, least, end - self._outlet.planned)
-        self.unseen = _UNSEEN * both[0].deviation * self._tail_losses(seen.caps)
+        self.hidden_rows = _UNSEEN * both[0].deviation
+        self.unseen = self.hidden_rows * self._tail_losses(seen.caps)
         return seen, caps[:, 0]
 
     def _tail_losses(self, caps: Array) -> Array:

@@ -22,6 +22,7 @@ from farspan.dataflow.blocks import Block, combine, mapped
 FAINT = 15  # rows at the bound: a crowd that a look may miss if the probes happen to shorten it
 _SUSPECTS = 32
 _LEAST_OUTSIDE = 0.3  # of an item's direction. Dividing by less would magnify the blur too much.
+_LEAST_SPLIT = 0.1  # of an item's direction, in a frame and outside it, if it is held by half
 _MOST_MU_SQUARED = 2  # of their squares, in which a row of one large value would show its item
 _BROAD = 3  # times a usual row's entries
 _PROBED_LENGTH = 1.15  # the most that the probes are likely to show of a row, over its length
@@ -29,6 +30,7 @@ _STANDING = 1.5  # times the farthest that chance has taken an eigenvalue the ot
 _SPARES_MU_SQUARED = 4  # of the spares' residuals, for the same reason as of the suspects' squares
 _CHANCE = 1.15  # times its usual size: the most that chance makes of the largest singular value
 _SURE = 2.5  # deviations
+_SURE_OF_BEST = 4  # the same, for the largest of all the suspects
 
 
 class Suspects(NamedTuple):
@@ -46,9 +48,10 @@ class Suspects(NamedTuple):
 
         If nearly every value `is_even`, the caps hide little, and a merge would mostly add noise.
         """
-        sure = self.least.max()
         if is_even:
-            return bool(sure > component)
+            margins = (self.frame.values - self.least) * (_SURE_OF_BEST / _SURE)
+            return bool((self.frame.values - margins).max() > component)
+        sure = self.least.max()
         return bool(sure > spare or (sure > spare / 2 and self.frame.values.max() > component))
 
 
@@ -100,6 +103,30 @@ async def suspects(
     return await _measured(strips, w, frame, exposure)
 
 
+def _alike_and(strips: Strips, items: Array) -> Block:
+    """The direction of all items alike, as crawlers visit them, and then those items'."""
+
+    def directions(strip: int) -> Array:
+        alike = np.full(len(strips.places(strip)), 1 / math.sqrt(strips.job.columns), np.float32)
+        return np.column_stack([alike, _directions(strips, items, strip)])
+
+    return strips.constant(directions, 1 + len(items))
+
+
+async def companions(strips: Strips, frame: Frame) -> Block:
+    """Directions to merge along with the suspects, as caps hide them too and no probe names them.
+
+    Those are the crawlers' direction, and the items of which the frame holds about half.
+    """
+
+    def split(_: int, w: Array) -> Array:
+        held = np.square(w).sum(axis=1)
+        return np.asarray(np.minimum(held, 1 - held))
+
+    shares, items = await _best(strips, split, frame.w)
+    return _alike_and(strips, items[shares > _LEAST_SPLIT])
+
+
 async def untried(strips: Strips, frame: Frame, exposure: float) -> Array:
     """About the most that some directions have which the passes may never have tried.
 
@@ -111,14 +138,10 @@ async def untried(strips: Strips, frame: Frame, exposure: float) -> Array:
         unit = strips.survey.value_bound * strips.scale * strips.scale
         return np.asarray(strips.of(strips.items.mass, strip) * unit * ~w.any(axis=1))
 
-    def directions(strip: int) -> Array:
-        alike = np.full(len(strips.places(strip)), 1 / math.sqrt(strips.job.columns), np.float32)
-        return np.column_stack([alike, _directions(strips, items, strip)])
-
     squares, items = await _best(strips, most, frame.w)
     weakest = frame.values[: strips.k].min()
     items = items[squares > weakest]
-    found = await _measured(strips, strips.constant(directions, 1 + len(items)), frame, exposure)
+    found = await _measured(strips, _alike_and(strips, items), frame, exposure)
     if found.least.max() <= weakest:
         return found.least
     # One surely tops a component, so it is not just noise that has picked the others.

@@ -9,7 +9,7 @@ const NODE_STATES = ["up", "draining", "not ready", "down"];
 const NOTICED_WAIT_S = 10;
 const LINKS_WITHIN_S = 10;
 const NOT_MEASURED = "not measured";
-const NOISY = "Each round's figure has privacy's noise in it, so small gains and losses mean nothing.";
+const NOISY = "Each round's figure includes the privacy noise, so small gains and losses mean nothing.";
 const TONES = {
   up: "good",
   committed: "good",
@@ -139,8 +139,12 @@ const setback = (job) =>
   job ? toned(job.state, jobLink(job.job, `last job ${job.state}`)) : toned("failed", "last job lost");
 
 const figure = (value) => value.toLocaleString("en", { maximumSignificantDigits: 3 });
-const guarantee = (total) =>
-  total && `${figure(total.epsilon)} at delta ${total.delta}${total.complete ? "" : ", without jobs that have no such figure"}`;
+
+function guarantee(total) {
+  if (!total) return total;
+  if (!total.complete && !total.epsilon) return "unknown";
+  return `${figure(total.epsilon)} at delta ${total.delta}${total.complete ? "" : ", without jobs whose epsilon is unknown"}`;
+}
 
 function budget(standing) {
   if (!standing) return ["none: policy open", null, null];
@@ -173,7 +177,7 @@ function drawStores() {
     latest?.copies,
     name in status.setbacks ? setback(status.setbacks[name]) : null,
   ]);
-  const modelHeader = ["model", "version", "snapshot", "rows", "misses about", "row bound, at this site", "copies", ""];
+  const modelHeader = ["model", "version", "snapshot", "rows", "variance missed", "row bound, at this site", "copies", ""];
   fill("models", table(modelHeader, models, "No model yet."));
   const datasets = status.datasets.map((dataset) => [
     dataset.name,
@@ -182,7 +186,7 @@ function drawStores() {
     bytes(dataset.stored_bytes),
     ...budget(dataset.exposure),
   ]);
-  const datasetHeader = ["dataset", "owner", "columns", "stored", "budget spent", "nights left", "epsilon in all"];
+  const datasetHeader = ["dataset", "owner", "columns", "stored", "budget spent", "nights left", "total epsilon"];
   fill("datasets", table(datasetHeader, datasets, "No dataset yet."));
 }
 
@@ -217,7 +221,7 @@ function accuracyFacts({ solution: { quality, privacy }, settings, model, total_
     "lost to privacy, of exact PCA's variance": isPrivate ? `${percent(cost)}, with ${percent(accepted)} accepted` : null,
     "row bound": privacy && `${figure(privacy.row_bound)}; about ${percent(privacy.bounded_share)} of rows were scaled down`,
     "epsilon of this job": privacy && guarantee({ ...privacy, complete: true }),
-    "epsilon in all": guarantee(total),
+    "total epsilon": guarantee(total),
     "items above the noise":
       resolved == null ? null : `${percent(resolved)}, with ${percent(quality.resolved_entries)} of the entries`,
     exposure: quality.exposure?.toPrecision(3),

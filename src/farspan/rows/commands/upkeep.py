@@ -4,7 +4,6 @@ from datetime import date
 
 from msgspec import field
 
-from farspan.errors import Unavailable
 from farspan.rows.commands.base import Change, add_file, check_fresh
 from farspan.rows.legacy import takeover
 from farspan.rows.state import File, Retirement, Segment, State
@@ -78,8 +77,7 @@ class Swap(Change):
 
     def apply(self, state: State, entry: Entry) -> None:
         ledger = state.ledger(self.dataset)
-        if (ledger.steps, ledger.dataset.generation) != (self.steps, self.generation):
-            raise Unavailable(f"another compaction of dataset {self.dataset} came first")
+        ledger.check_no_step_since(self.steps, self.generation)
         for file, _ in self.outputs:
             check_fresh(state, file)
         ledger.steps += 1

@@ -4,6 +4,7 @@ Deleting cannot be undone. So it goes by most of the site's clocks, and then ask
 A day also waits for evidence that no wall clock gives.
 """
 
+from collections import defaultdict
 from datetime import date
 from functools import partial
 from typing import NamedTuple
@@ -11,8 +12,6 @@ from typing import NamedTuple
 from farspan.concurrency import Backoff
 from farspan.rows.commands.upkeep import Forget
 from farspan.rows.expiry import last_expired, passed_by_loads_us
-from farspan.rows.reading.shards import stored_bytes
-from farspan.rows.segments.records import SLOTS
 from farspan.rows.state import Ledger
 from farspan.rows.storage.store import Store
 from farspan.rows.table import dating, retention
@@ -25,6 +24,8 @@ LEAST_NEW_BYTES = 2**20  # worth a full compaction
 ERASURE_RIPE = 0.5
 ERASURE_DUE = 0.75
 LONGEST_PAUSE_TICKS = 300  # between two questions to sites that withhold their word
+
+Sizes = dict[int, int]  # the bytes of segments, by their last stamp
 
 
 class Due(NamedTuple):
@@ -44,7 +45,8 @@ class Ageing:
         clock, tick_s = self._store.host.clock, self._timing.tick_s
         now_us = (await clock.read()).least_us
         due_at = partial(self._due_at, dataset, now_us)
-        at_any_time, wanted = (due_at(OtherSites(us, us, us)) for us in (0, now_us))
+        sizes = self._bytes_by_stamp(dataset)
+        at_any_time, wanted = (due_at(OtherSites(us, us, us), sizes) for us in (0, now_us))
         goal = wanted.forget or self._store.state.ledger(dataset)
         erased = goal.erased_us, goal.barred_us
         asked, backoff = self._withheld.pop(dataset, (None, Backoff(0)))
@@ -57,19 +59,28 @@ class Ageing:
             backoff.note_try()
             await self._store.reserves.release_where_full()  # a call is first paid for in the log
             word = await clock.ask_other_sites()
-            granted = due_at(OtherSites(*(min(now_us, us) for us in word)))
+            times = OtherSites(*(min(now_us, us) for us in word))
+            granted = due_at(times, self._bytes_by_stamp(dataset))
         if granted != wanted:
             self._withheld[dataset] = erased, backoff
         return granted
 
-    def _due_at(self, dataset: str, own_us: int, times: OtherSites) -> Due:
+    def _bytes_by_stamp(self, dataset: str) -> Sizes:
+        state, sizes = self._store.state, defaultdict[int, int](int)
+        for file, s in state.ledger(dataset).segments.items():
+            sizes[s.last_us] += state.files[file].size_bytes * (s.stop - s.start) // s.slots
+        return sizes
+
+    def _due_at(self, dataset: str, own_us: int, times: OtherSites, sizes: Sizes) -> Due:
         state = self._store.state
         ledger = state.ledger(dataset)
         passed_us = max(times.passed_us, passed_by_loads_us(ledger))
         expired = last_expired(state, ledger, min(times.needed_from_us, passed_us))
-        return Due(self._history_to_forget(ledger, own_us, times), expired)
+        return Due(self._history_to_forget(ledger, own_us, times, sizes), expired)
 
-    def _history_to_forget(self, ledger: Ledger, own_us: int, times: OtherSites) -> Forget | None:
+    def _history_to_forget(
+        self, ledger: Ledger, own_us: int, times: OtherSites, sizes: Sizes
+    ) -> Forget | None:
         """Fold when an erasure is due, a full load or correction is old, or history has grown."""
         state, now_us = self._store.state, times.now_us
         erased_us = ledger.erased_us
@@ -80,15 +91,14 @@ class Ageing:
             erased_us = ripe_us
         wait_s = self._timing.history_s * (2 if state.pins else 1)  # jobs go first, for a while
         until_us = dating.aged_until(ledger, times.needed_from_us - int(wait_s * 1e6), own_us)
-        old = {file: s for file, s in ledger.segments.items() if s.last_us <= until_us}
-        new = {file: s for file, s in old.items() if s.last_us > ledger.horizon_us}
-        new_bytes, old_bytes = (stored_bytes(state, files, 0, SLOTS) for files in (new, old))
-        grown = new_bytes >= max(LEAST_NEW_BYTES, old_bytes // 3)
+        old = {last_us: size for last_us, size in sizes.items() if last_us <= until_us}
+        new_bytes = sum(size for last_us, size in old.items() if last_us > ledger.horizon_us)
+        grown = new_bytes >= max(LEAST_NEW_BYTES, sum(old.values()) // 3)
         ends_us = [load.time_us for load in retention.unfinished(ledger)]
         ends_us += [each.from_us for each in ledger.retired]
         ends_us = [end_us for end_us in ends_us if ledger.horizon_us < end_us <= until_us]
         if erased_us == ledger.erased_us and not grown and not ends_us:
             bars = barred_us > ledger.barred_us
             return Forget(ledger.dataset.name, 0, erased_us, barred_us) if bars else None
-        horizon_us = max([0, *ends_us, *(s.last_us for s in old.values())])
+        horizon_us = max([0, *ends_us, *old])
         return Forget(ledger.dataset.name, horizon_us, erased_us, barred_us)

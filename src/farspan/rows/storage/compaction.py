@@ -15,9 +15,10 @@ from farspan.concurrency import together
 from farspan.errors import NotFound, Refused, Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows.commands.upkeep import Drop, Swap
-from farspan.rows.reading.shards import Shards, overlapping, split, stored_bytes
+from farspan.rows.reading.shards import Shards, split, stored_bytes
 from farspan.rows.segments import segment
 from farspan.rows.segments.records import SLOTS
+from farspan.rows.spans import SpanIndex
 from farspan.rows.state import FOREVER_US, File, Ledger, Retirement, Segment
 from farspan.rows.storage.ageing import Ageing
 from farspan.rows.storage.store import Store
@@ -103,7 +104,7 @@ class Compactor:
         ledger = store.state.ledger(dataset)
         if ledger.compacted != (ledger.horizon_us, ledger.erased_us):
             await self._compact(ledger)
-        parts = store.state.ledger(dataset).segments.values()
+        parts = store.state.ledger(dataset).segments_in(0, 1).values()
         joinable = Counter(part.day for part in parts if part.stop - part.start == SLOTS)
         for day in (day for day, count in joinable.items() if count > 1):
             while small := self._small_segments(store.state.ledger(dataset), day):
@@ -114,26 +115,32 @@ class Compactor:
         """Each day's merges read the erasures, which have no day. So those are folded last."""
         state, dataset = self._store.state, ledger.dataset
         steps, goal = ledger.steps, (ledger.horizon_us, ledger.erased_us)
-        inputs = {file: copy(s) for file, s in ledger.segments.items() if s.first_us <= goal[0]}
+        inputs = Counter(s.day for s in ledger.segments.values() if s.first_us <= goal[0])
         plans, unread = [], retention.unread(state, ledger)
         apart = [each for each in [*ledger.retired, ledger.newest] if each and each not in unread]
         undo_us = min((each.first_us - 1 for each in apart if each.from_us > goal[1]), default=-1)
-        for day in [*sorted({s.day for s in inputs.values() if s.day}), None]:
-            files = {file: s for file, s in inputs.items() if s.day in (day, None)}
+        for day in [*sorted(filter(None, inputs)), None]:
             fences = [*state.fences(dataset.name), *_load_fences(ledger, day, apart)]
             periods = retention.periods_in_use(state, ledger, day)
-            whole = Merge(files, 0, SLOTS, day, fences, goal[0], periods, goal[1], undo_us, unread)
-            size_bytes = stored_bytes(state, files, 0, SLOTS)
-            plans.append((whole, split(0, SLOTS, size_bytes, self._shards.part_bytes)))
-        for whole, ranges in plans:
+            plans.append(
+                Merge({}, 0, SLOTS, day, fences, goal[0], periods, goal[1], undo_us, unread)
+            )
+        for whole in plans:
+            state, index = self._store.state, SpanIndex()
+            ledger = state.ledger(dataset.name)
+            ledger.check_no_step_since(steps, dataset.generation)
+            files = {
+                file: copy(part)
+                for file, part in ledger.segments.items()
+                if part.day in (whole.day, None) and part.first_us <= goal[0]
+            }
+            ranges = split(0, SLOTS, stored_bytes(state, files, 0, SLOTS), self._shards.part_bytes)
             while ranges:
                 nodes = self._workers()
                 step, ranges = ranges[: len(nodes)], ranges[len(nodes) :]
                 merges = [
-                    replace(
-                        whole, files=overlapping(whole.files, *slots), start=slots[0], stop=slots[1]
-                    )
-                    for slots in step
+                    replace(whole, files=index.overlapping(files, low, high), start=low, stop=high)
+                    for low, high in step
                 ]
                 made = list(filter(None, await together(map(self._merge_on, nodes, merges))))
                 used = {file for m in merges for file, s in m.files.items() if s.day == whole.day}
@@ -141,7 +148,7 @@ class Compactor:
                 swap = Swap(dataset.name, steps, sorted(used), step[-1][1], made, done)
                 await self._swap(replace(swap, generation=dataset.generation, retired=(*unread,)))
                 steps += 1
-        logger.info("compacted %d files of dataset %s", len(inputs), dataset.name)
+        logger.info("compacted %d files of dataset %s", inputs.total(), dataset.name)
 
     def _small_segments(self, ledger: Ledger, day: date | None) -> dict[str, Segment]:
         """A day's small segments, if there are enough to join, and no more than fit in one part."""
@@ -149,7 +156,7 @@ class Compactor:
         enough = SMALL_SEGMENTS if len(ledger.segments) < MANY_SEGMENTS else LARGER_SEGMENTS
         limit_bytes = room_bytes // enough
         small = {}
-        for file, part in ledger.segments.items():
+        for file, part in ledger.segments_in(0, 1).items():
             if part.day == day and part.stop - part.start == SLOTS:
                 size_bytes = state.files[file].size_bytes
                 if size_bytes <= min(limit_bytes, room_bytes):

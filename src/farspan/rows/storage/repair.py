@@ -7,7 +7,11 @@ import asyncio
 import logging
 import random
 import time
+from collections import defaultdict
+from collections.abc import AsyncIterator, Iterable
 from functools import cache
+from itertools import islice
+from typing import TypeVar
 
 from farspan.dataflow.homes import home
 from farspan.errors import Unavailable
@@ -16,14 +20,18 @@ from farspan.rows.commands.upkeep import Recopied
 from farspan.rows.segments.records import SLOTS
 from farspan.rows.state import File
 from farspan.rows.storage.store import CALL_TIMEOUT_S, CHECK, Store, Whole
-from farspan.rows.timing import Timing
+from farspan.rows.timing import FILES_A_TICK, Timing
 from farspan.transport.api import Method
 
 REPAIRS_A_NODE = 2  # at one time
+ASKED_A_NODE = 16  # the same, with those that wait there or for the log
 REPAIRS_A_PASS = 256
+FILES_A_REPAIR = 200  # that a pass looks at, at most, if enough of them need one
 LONGEST_BACKOFF_TICKS = 10
 MOVES_A_NODE = 4  # in one pass, which a repair may have to wait for
 LEAST_MOVED_BYTES = 2**20
+
+Value = TypeVar("Value")
 
 RECOPY: Method[str, None] = Method("rows.recopy", str, type(None))
 MOVE: Method[tuple[str, str], None] = Method("rows.move", tuple[str, str], type(None))
@@ -39,6 +47,7 @@ class Repairer:
         self._host = store.host
         self._timing = timing
         self._room = asyncio.Semaphore(REPAIRS_A_NODE)
+        self._asked = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(ASKED_A_NODE))
         self._host.rpc.serve(RECOPY, self._recopy_here)
         self._host.rpc.serve(MOVE, lambda move: self._recopy_here(*move))
 
@@ -60,12 +69,12 @@ class Repairer:
             if looked_at and looked_at[1:] == view[1:] and now_s < rest_until_s:
                 continue  # only the log has moved, as it does all through a load
             rest_until_s = now_s + timing.pause_s(len(self._store.state.files)) - timing.tick_s
-            repairs = self._plan(lasting, live) or self._plan_moves(live)
+            repairs = await self._plan(lasting, live) or await self._plan_moves(live)
             results = await asyncio.gather(*(self._repair(*repair) for repair in repairs))
             looked_at = None if repairs else view
             ticks = min(2 * ticks, LONGEST_BACKOFF_TICKS) if repairs and not any(results) else 1
 
-    def _plan(self, lasting: set[str], live: list[str]) -> list[tuple[str, str]]:
+    async def _plan(self, lasting: set[str], live: list[str]) -> list[tuple[str, str]]:
         """(source node, file) for some of the files that could be safer, or have extra copies."""
         placement = self._host.log.placement()
 
@@ -80,23 +89,30 @@ class Repairer:
 
         repairs = [
             (node, name)
-            for name, file in self._store.state.files.items()
+            async for files in _in_turns(self._store.state.files)
+            for name, file in files
             if (node := source(_intact(file), len(file.copies)))
         ]
-        return random.sample(repairs, min(len(repairs), REPAIRS_A_PASS))
+        most = max(REPAIRS_A_PASS, len(self._store.state.files) // FILES_A_REPAIR)
+        return random.sample(repairs, min(len(repairs), most))
 
-    def _plan_moves(self, live: list[str]) -> list[tuple[str, str, str]]:
+    async def _plan_moves(self, live: list[str]) -> list[tuple[str, str, str]]:
         """(source node, file, its home) for some files, while all nodes are up and no job runs."""
         state, members = self._store.state, sorted(self._host.log.members())
         if state.pins or sorted(self._store.open_nodes()) != members:
             return []
         moves = []
-        for ledger in state.ledgers.values():
-            for name, part in ledger.segments.items():
-                file, to = state.files[name], home(part.start, part.stop, SLOTS, members)
-                fits = part.slots * len(members) <= SLOTS and file.size_bytes >= LEAST_MOVED_BYTES
-                if fits and to not in file.copies and (sources := file.intact_on(live)):
-                    moves.append((random.choice(list(sources)), name, to))
+        for ledger in list(state.ledgers.values()):
+            async for parts in _in_turns(ledger.segments):
+                for name, part in parts:
+                    if not (file := state.files.get(name)):
+                        continue
+                    to = home(part.start, part.stop, SLOTS, members)
+                    fits = (
+                        part.slots * len(members) <= SLOTS and file.size_bytes >= LEAST_MOVED_BYTES
+                    )
+                    if fits and to not in file.copies and (sources := file.intact_on(live)):
+                        moves.append((random.choice(sources), name, to))
         return random.sample(moves, min(len(moves), MOVES_A_NODE * len(members)))
 
     async def _repair(self, source: str, name: str, to: str | None = None) -> bool:
@@ -104,11 +120,17 @@ class Repairer:
             if to:
                 await self._store.ask(source, MOVE, (name, to), CALL_TIMEOUT_S)
             else:
-                await self._store.ask(source, RECOPY, name, CALL_TIMEOUT_S)
+                async with self._asked[source]:  # so that no call times out in that node's queue
+                    await self._recopy(source, name)
         except Unavailable as error:
             logger.warning("cannot copy row file %s again yet: %s", name, error)
             return False
         return True
+
+    async def _recopy(self, source: str, name: str) -> None:
+        if source not in self._host.log.live():
+            raise Unavailable(f"node {source} is down")
+        await self._store.ask(source, RECOPY, name, CALL_TIMEOUT_S)
 
     async def _recopy_here(self, name: str, to: str | None = None) -> None:
         store, node = self._store, self._host.config.node
@@ -147,6 +169,14 @@ class Repairer:
         others = [node for node in file.intact_on(up) if node != here]
         answers = zip(others, await asyncio.gather(*map(reads, others)), strict=True)
         return [here] * (here in up) + [node for node, sound in answers if sound]
+
+
+async def _in_turns(records: dict[str, Value]) -> AsyncIterator[Iterable[tuple[str, Value]]]:
+    """Other tasks run between these, or a leader with many files would miss its heartbeats."""
+    items = iter(records.copy().items())
+    while some := list(islice(items, FILES_A_TICK)):
+        yield some
+        await asyncio.sleep(0)
 
 
 def _intact(file: File) -> tuple[str, ...]:

@@ -235,9 +235,13 @@ class Store:
             self.host.log.placement(),
         )
         holders: dict[str, list[str]] = {name: [] for name in names}
+        by_node = defaultdict[str, dict[str, str]](dict)  # the file that each copy there is of
+        for name, file in files.items():
+            for node in file.intact_on(file.copies):
+                by_node[node][file.copies[node]] = name
 
         async def look(node: str) -> bool:
-            own = {f.copies[node]: name for name, f in files.items() if f.intact_on((node,))}
+            own = by_node[node]
             copies = list(own)
             with suppress(Unavailable):
                 for at in range(0, len(copies), COPIES_A_CALL):

@@ -3,11 +3,21 @@
 from collections import defaultdict
 from collections.abc import Iterable
 from datetime import date
+from typing import TypeVar
 
 from farspan.rows.api import BUCKETS, Receipt
-from farspan.rows.state import BUCKET_SLOTS, FOREVER_US, Ledger, Retirement, Segment, State
+from farspan.rows.state import (
+    BUCKET_SLOTS,
+    FOREVER_US,
+    Ledger,
+    Retirement,
+    Segment,
+    State,
+    vintage_of,
+)
 from farspan.specs import Cut
 
+Key = TypeVar("Key")
 Period = tuple[int, int]  # the stamps from the first to the last
 
 
@@ -46,14 +56,13 @@ def segments_of(
     starts, first_day = starts_us(ledger.full_loads, cut.cutoff_us), cut.first_day or date.min
     segments = {
         file: part
-        for file, part in ledger.segments.items()
-        if part.start < stop and start < part.stop  # `overlaps`, without a call for each file
+        for file, part in ledger.segments_in(start, stop).items()
         if (part.day or first_day) >= first_day and part.has_stamps(starts[part.day], cut.cutoff_us)
     }
     return _without(segments, retired_by(ledger, cut.cutoff_us))
 
 
-def _without(segments: dict[str, Segment], retired: list[Retirement]) -> dict[str, Segment]:
+def _without(segments: dict[Key, Segment], retired: list[Retirement]) -> dict[Key, Segment]:
     for each in retired:
         segments = {file: part for file, part in segments.items() if not each.has_all_of(part)}
     return segments
@@ -70,22 +79,25 @@ def unused(state: State, ledger: Ledger) -> list[str]:
     """The segments that no readable cut needs."""
     if not (ledger.full_loads or ledger.retired or ledger.dataset.window_days):
         return []
-    periods = {day: periods_in_use(state, ledger, day) for day in ledger.days()}
+    samples = ledger.by_vintage()
+    periods = {day: periods_in_use(state, ledger, day) for day in {day for day, _, _ in samples}}
     used = {
-        file: part
-        for file, part in _without(ledger.segments, unread(state, ledger)).items()
+        vintage: part
+        for vintage, part in _without(samples, unread(state, ledger)).items()
         if any(part.has_stamps(*period) for period in periods[part.day])
     }
     if ledger.dataset.window_days:  # those without a day are erasures, of older rows only
         oldest_us = min((part.first_us for part in used.values() if part.day), default=FOREVER_US)
-        used = {file: part for file, part in used.items() if part.last_us >= oldest_us}
-    return [file for file in ledger.segments if file not in used]
+        used = {vintage: part for vintage, part in used.items() if part.last_us >= oldest_us}
+    if len(used) == len(samples):
+        return []
+    return [file for file, part in ledger.segments.items() if vintage_of(part) not in used]
 
 
 def unfinished(ledger: Ledger) -> list[Receipt]:
     """The full loads that some stored version is older than."""
     oldest_us: dict[date | None, int] = {}
-    for part in ledger.segments.values() if ledger.full_loads else ():
+    for part in ledger.by_vintage().values() if ledger.full_loads else ():
         oldest_us[part.day] = min(part.first_us, oldest_us.get(part.day, FOREVER_US))
     return [
         load

@@ -15,11 +15,12 @@ from farspan.rows.api import Dataset, Readmission, Receipt
 from farspan.rows.batch import Batch
 from farspan.rows.commands.erasing import Erase, Keys, Readmit
 from farspan.rows.legacy.upgrade import id_for_repeat
-from farspan.rows.reading.shards import Shards, overlapping, split, stored_bytes
+from farspan.rows.reading.shards import Shards, split, stored_bytes
 from farspan.rows.segments import segment
 from farspan.rows.segments.records import SLOTS, longs
 from farspan.rows.segments.segment import Runs
 from farspan.rows.segments.versions import versions_at
+from farspan.rows.spans import SpanIndex
 from farspan.rows.state import BUCKET_SLOTS, FOREVER_US, Bar, OpenLoad, Segment
 from farspan.rows.storage.store import Store
 from farspan.rows.table import erasures, retention
@@ -119,10 +120,10 @@ class Erasing:
         def count(runs: Runs) -> int:
             return len(versions_at(runs, FOREVER_US, only=hashes).rows)
 
-        found, size_bytes = 0, stored_bytes(state, files, 0, SLOTS)
+        found, index, size_bytes = 0, SpanIndex(), stored_bytes(state, files, 0, SLOTS)
         for start, stop in split(0, SLOTS, size_bytes, self._shards.part_bytes):
             own = slots[bisect_left(slots, start) : bisect_left(slots, stop)]
-            if own and (near := overlapping(files, own[0], own[-1] + 1)):
+            if own and (near := index.overlapping(files, own[0], own[-1] + 1)):
                 few = own if len(own) <= FEW_SLOTS else None
                 reading = near, own[0], own[-1] + 1, count, full_loads, few
                 found += await self._shards.process(*reading, retired=retired)

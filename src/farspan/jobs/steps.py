@@ -1,0 +1,104 @@
+"""Counts the products, sums and round trips of a usual job, for the cost model.
+
+The counts follow the two solvers in `algorithm/`. tests/jobs/test_steps.py compares them with jobs.
+"""
+
+from typing import NamedTuple
+
+from farspan.algorithm.layout import SCOUTS, Layout
+from farspan.runtime.estimate import OPENING_PASSES, SEARCH_PASSES, Estimate
+
+# Each pair is of a cold job and of a warm one.
+_OPEN_PROBES = 80, 108
+_LOCAL_PRODUCTS = 4, 3  # of the local SVDs, with a sample of the rows
+_SAMPLED_ROWS = 1024, 5120  # for each component
+_LEAST_SAMPLE = 1 / 16
+_UPDATED = 0.85, 0.4  # the share of the directions that an average round updates
+_OPEN_WALKS = 1  # the moments
+_OPEN_TRIPS = 8  # the directive, the moments, the merge, the check and the commit
+_TRIPS_PER_ROUND = 2
+
+_PRIVATE_PROBES = 60
+_PRICE_PRODUCTS = 2, 0  # narrow ones, for items and groups of rows that the caps may hide
+_PRIVATE_WALKS = 4  # a digest, the rows' sizes, the items' sums and the weighted sizes
+_PRIVATE_TRIPS = 24, 18  # the directive, the histograms, the variances, the price and the commit
+_TRIPS_PER_PASS = 3  # the cap, the centring and the sum
+_MOST_FINE_ENTRIES = 2**27  # up to which the scores of a pass have two bytes
+
+
+class Repeated(NamedTuple):
+    """An operation on a block of directions, and how often it is done."""
+
+    times: float
+    width: float
+
+
+class Steps(NamedTuple):
+    """What every site does in a job."""
+
+    walks: int  # loops over all entries, beside the products
+    products: list[Repeated]  # with the rows or their transpose
+    passes: list[Repeated]  # each forms new directions from a product with the transpose
+    mixes: float  # multiplications in dense algebra, for each item and each row
+    stack: int  # the width of all sites' summaries, which are merged
+    cubes: float  # the cubed sizes of its eigenproblems, summed
+    trips: float  # between sites, one after another
+    value_bytes: float = 1  # of the products' dense operands, on average
+
+
+def count(operations: list[Repeated]) -> float:
+    return sum(each.times for each in operations)
+
+
+def directions(operations: list[Repeated]) -> float:
+    return sum(each.times * each.width for each in operations)
+
+
+def steps_of(layout: Layout, expected: Estimate, sites: int, rows: int, entries: int) -> Steps:
+    """`rows` and `entries` are those of all sites."""
+    if expected.private:
+        return _private(layout, expected, entries)
+    return _open(layout, expected, sites, rows)
+
+
+def _open(layout: Layout, expected: Estimate, sites: int, rows: int) -> Steps:
+    rounds, warm = expected.rounds, expected.warm
+    width, summary = min(layout.columns, layout.width), layout.summary_rank(sites)
+    updated = min(width, _UPDATED[warm] * layout.m + layout.scouts)
+    sample = min(max(_SAMPLED_ROWS[warm] * layout.k / max(rows, 1), _LEAST_SAMPLE), 1)
+    local_passes = _LOCAL_PRODUCTS[warm] / 2
+    basis = min(width + rounds * updated, layout.most_basis)  # at the end
+    usual_basis = (width + updated + basis) / 2
+    return Steps(
+        walks=_OPEN_WALKS,
+        products=[
+            Repeated(1, _OPEN_PROBES[warm]),
+            Repeated(_LOCAL_PRODUCTS[warm] * sample, summary),
+            Repeated(1 + warm, width / (1 + warm)),  # a parent's directions go ahead of the rest
+            Repeated(2 * rounds, updated),
+        ],
+        passes=[Repeated(local_passes, summary), Repeated(rounds, updated)],
+        mixes=local_passes * summary**2 + rounds * updated * usual_basis + basis * width,
+        stack=sites * summary,
+        cubes=(sites * summary) ** 3 + rounds * min(usual_basis, layout.most_span) ** 3,
+        trips=_OPEN_TRIPS + _TRIPS_PER_ROUND * rounds,
+    )
+
+
+def _private(layout: Layout, expected: Estimate, entries: int) -> Steps:
+    warm = expected.warm
+    wide, narrow = OPENING_PASSES[warm] + expected.rounds, SEARCH_PASSES[warm]
+    return Steps(
+        walks=_PRIVATE_WALKS,
+        products=[
+            Repeated(1, _PRIVATE_PROBES),
+            Repeated(2 * wide + warm, layout.m),
+            Repeated(2 * narrow + _PRICE_PRODUCTS[warm], SCOUTS),
+        ],
+        passes=[Repeated(wide, layout.m), Repeated(narrow, SCOUTS)],
+        mixes=wide * layout.m**2,
+        stack=0,
+        cubes=wide * layout.m**3,
+        trips=_PRIVATE_TRIPS[warm] + _TRIPS_PER_PASS * (wide + narrow),
+        value_bytes=2 if entries <= _MOST_FINE_ENTRIES else 1,
+    )
