@@ -150,21 +150,13 @@ def test_a_corrected_history_keeps_its_op_on_days_that_it_lacked(farspan, federa
     assert [(load.op, load.batches_found) for load in history.loads] == [("add", 0), ("add", 1)]
 
 
-@pytest.mark.parametrize(
-    ("words", "cause"),
-    [
-        ("fit -k 1 --out out --wan none --mbit 5 a.csv", "--mbit sets a limit that --wan none"),
-        ("sim up --wan none --uplink", "--uplink sets a limit that --wan none"),
-        ("fit -k 1 --out out --max-norm 1 a.csv", "--max-norm needs --row-norm clip"),
-        ("model create m --dataset d -k 1 --row-norm unit --max-norm 5", "needs --row-norm clip"),
-        ("job submit m --timeout 5m", "--timeout needs --wait"),
-    ],
-)
-def test_an_option_that_would_have_no_effect_is_refused(tmp_path, words, cause):
-    line = [sys.executable, "-m", "farspan.cli", *words.split()]
-    done = subprocess.run(line, capture_output=True, text=True, timeout=600, cwd=tmp_path)
-    assert done.returncode == 2 and cause in done.stderr
-    assert not list(tmp_path.iterdir())
+def test_a_script_may_always_pass_an_option_that_only_some_runs_use(farspan, federation):
+    farspan("dataset", "create", "scripted", "--columns", RECIPE.columns)
+    Client(federation.connect(federation.sites[0])).ingest("scripted", matrix(RECIPE, 0))
+    weighting = "--row-norm", "unit", "--max-norm", 5
+    farspan("model", "create", "scripted", "--dataset", "scripted", "-k", 1, *weighting)
+    farspan("job", "submit", "scripted", "--id", "unawaited", "--timeout", "5m")
+    assert "committed as version 1" in farspan("job", "wait", "unawaited")
 
 
 def test_a_refusal_begins_with_the_missing_role(federation):

@@ -88,8 +88,6 @@ def submit(
     as_json: JsonOption = False,
 ) -> None:
     """Compute a new version from the rows that are saved now."""
-    if timeout is not None and not wait:
-        raise BadInput("--timeout needs --wait; to limit the job's own time, pass --deadline")
     request = checked(
         JobRequest,
         model=model,

@@ -84,14 +84,8 @@ def _weighting(
     row_norm: Annotated[
         Literal["none", "clip", "unit"], Option(help="Shorten long rows, or scale all to length 1.")
     ] = "none",
-    max_norm: Annotated[
-        float | None, Option(help="The longest row under --row-norm clip. Default: 1.")
-    ] = None,
+    max_norm: Annotated[float, Option(help="The longest row under --row-norm clip.")] = 1.0,
 ) -> Weighting:
-    if max_norm is None:
-        max_norm = Weighting().max_norm
-    elif row_norm != "clip":
-        raise BadInput("--max-norm needs --row-norm clip, which shortens rows to that length")
     return checked(Weighting, values=values, idf=idf, row_norm=row_norm, max_norm=max_norm)
 
 

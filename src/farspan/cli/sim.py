@@ -88,9 +88,6 @@ def _shape(
     }
     if epsilon and policy == "open":
         raise BadInput("--epsilon needs noise, which --policy open does not add")
-    if wan == "none" and (mbit or uplink):
-        option = "--mbit" if mbit else "--uplink"
-        raise BadInput(f"{option} sets a limit that --wan none removes; leave one of them out")
     shape = {name: value for name, value in shape.items() if value is not None}
     if wan or mbit or uplink:
         shape["wan"] = None if wan == "none" else Wan(mbit_s=mbit or Wan().mbit_s, uplink=uplink)
