@@ -161,6 +161,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A sealed job took half of a load](bug-seal-of-half-a-load.md)
 - [Segments without a common user add up against a smaller dataset](bug-segments-add-up-against-a-smaller-dataset.md)
 - [A run that was held up put its withdrawn export back](bug-stale-run-corrected-a-newer-one.md)
+- [A read after a receipt could miss that write](bug-stale-read-after-a-receipt.md)
 
 </details>
 

@@ -1,12 +1,19 @@
 import pytest
+from msgspec.msgpack import encode
 
 from farspan.sitelog.journal import Journal, origin
 from farspan.sitelog.keepers import first_roster
+from farspan.sitelog.machine import ATTEMPTED
 from farspan.sitelog.messages import Record
 from farspan.sitelog.quorum import unchanged
+from farspan.sitelog.restoring import RESTORING
 
 ROSTER = first_roster({"n0": "a:1", "n1": "a:2", "n2": "a:3"})
 OURS, OTHER = Record(5, 0, "versions"), Record(5, 0, "jobs")
+
+
+def for_a_client(table):
+    return Record(5, 0, ATTEMPTED, encode((table, b"command", b"attempt")))
 
 
 @pytest.mark.parametrize(
@@ -16,6 +23,9 @@ OURS, OTHER = Record(5, 0, "versions"), Record(5, 0, "jobs")
         ([OURS, OURS, OTHER, Record(6, 0)], True),
         ([OURS], True),  # it lags
         ([OURS, OURS, OTHER, OURS], False),
+        ([OURS, OURS, for_a_client("versions")], False),
+        ([OURS, OURS, for_a_client("jobs")], True),
+        ([OURS, OURS, Record(5, 0, RESTORING)], False),
         ([OURS, OURS, Record(5, 0, roster=ROSTER)], False),
         ([OURS, Record(9, 0)], False),  # another history, after a recovery
         ([Record(9, 0)], False),

@@ -21,7 +21,7 @@ A node of an earlier release would store such an entry without a field that it d
 """
 
 
-def _opened(record: Record) -> tuple[str, bytes, bytes]:
+def opened(record: Record) -> tuple[str, bytes, bytes]:
     """Its table, command and attempt."""
     if record.table == ATTEMPTED:
         return decode(record.command, type=tuple[str, bytes, bytes])
@@ -62,7 +62,7 @@ class Machine:
             record, outcome = journal[self.applied + 1], Outcome()
             if record.table:
                 entry = Entry(self.applied + 1 + self.restoring.skipped, record.time_us)
-                name, command, attempt = _opened(record)
+                name, command, attempt = opened(record)
                 if attempt:
                     outcome = self.table(ATTEMPTS).run(attempt, entry)
                 if self.restoring.attempt and self.table(name).restorable:
@@ -79,7 +79,7 @@ class Machine:
         """A table's commands that this node's log holds and it has yet to apply."""
         first = (self.applied if self.installs == journal.installs else journal.base) + 1
         records = (journal[index] for index in range(first, journal.last + 1))
-        return [command for table, command, _ in map(_opened, records) if table == name]
+        return [command for table, command, _ in map(opened, records) if table == name]
 
     def table(self, name: str) -> Table[Any, Any]:
         if name not in self.tables:

@@ -12,8 +12,10 @@ from msgspec import Struct
 
 from farspan.errors import Unavailable
 from farspan.sitelog.journal import Journal
-from farspan.sitelog.messages import FORMAT
+from farspan.sitelog.machine import opened
+from farspan.sitelog.messages import FORMAT, Record
 from farspan.sitelog.replica import Replica
+from farspan.sitelog.restoring import RESTORING
 from farspan.transport.rpc import Method, Rpc
 
 ANSWER_TIMEOUT_S = 1.0
@@ -35,10 +37,13 @@ def unchanged(journal: Journal, table: str, term: int, applied: int) -> bool:
     """Whether a log has nothing after entry (`term`, `applied`) that could change the table."""
     if journal.last < applied:
         return journal.position[0] <= term  # a later term would be a recovery's
-    return journal.holds(term, applied) and not any(
-        journal[index].table == table or journal[index].roster is not None
-        for index in range(applied + 1, journal.last + 1)
-    )
+    later = (journal[index] for index in range(applied + 1, journal.last + 1))
+    return journal.holds(term, applied) and not any(_may_change(each, table) for each in later)
+
+
+def _may_change(record: Record, table: str) -> bool:
+    """A client's request names its table inside, and a restore replaces every table."""
+    return record.roster is not None or opened(record)[0] in (table, RESTORING)
 
 
 class QuorumReads:
