@@ -1,7 +1,7 @@
 """Sorting a load into batches of whole rows."""
 
 from collections import Counter
-from itertools import pairwise
+from itertools import combinations_with_replacement, pairwise, product
 
 import numpy as np
 import pyarrow as pa
@@ -47,11 +47,12 @@ def test_a_chunk_may_have_more_rows_than_one_radix_pass_sorts():
     assert rows == {str(user): {user % 9: 2} for user in range(70_000)}
 
 
-def test_the_content_is_the_lines_in_any_order_and_with_any_catalogue(monkeypatch):
+@pytest.mark.parametrize("part", ["content", "checksum"])
+def test_the_content_is_the_lines_in_any_order_and_with_any_catalogue(monkeypatch, part):
     def content(lines, items=("a", "b")):
         user, item, value = zip(*lines, strict=True)
         known = Columns(len(items), items, unknown_items="skip")
-        return Staged(sources(user=user, item=item, value=value), known).content
+        return getattr(Staged(sources(user=user, item=item, value=value), known), part)
 
     lines = [("u", "a", 1), ("v", "b", 2), ("u", "b", 3), ("u", "a", 1)]
     swapped = [("u", "a", 1), ("v", "b", 3), ("u", "b", 2), ("u", "a", 1)]
@@ -124,7 +125,21 @@ def test_the_content_is_the_same_in_every_release():
     """A rerun after an upgrade must still be known by its lines."""
     table = sources(user=["b", "a", "b"], item=[2, 0, 1], value=[1, 1, 1])
     matrix = open_sources(sp.csr_array(np.eye(3, dtype=np.float32)), ReadOptions())
-    assert Staged(table + matrix, Columns(3), "add").content == "67ce765ca5e0f63d6"
+    staged = Staged(table + matrix, Columns(3), "add")
+    assert (staged.content, staged.checksum) == ("67ce765ca5e0f63d6", "9ad12198f2b4e2cb")
+
+
+@pytest.mark.parametrize("named", [False, True])
+def test_all_small_loads_of_a_few_ids_have_their_own_checksum(named):
+    ids = [str(number) for number in range(3)]
+    lines = list(product(ids, ids, [1, 2]))
+    loads = [each for size in (1, 2) for each in combinations_with_replacement(lines, size)]
+    checksums = set()
+    for load in loads:
+        user, item, value = zip(*load, strict=True)
+        columns = Columns(3, ids if named else None)
+        checksums.add(Staged(sources(user=user, item=item, value=value), columns).checksum)
+    assert len(checksums) == len(loads)
 
 
 def test_batches_are_ranges_of_the_hashes_that_nodes_store_rows_under(monkeypatch):

@@ -52,6 +52,7 @@ class _Sorted(NamedTuple):
     row_bytes: NDArray[Any]
     content: Fingerprint
     unknown: Counter[int]
+    numbered_rows: int  # one more than the highest row number that stands for a key
 
 
 class Staged:
@@ -71,6 +72,7 @@ class Staged:
     ) -> None:
         self.sources, self.columns, self.op, self.key_prefix = sources, columns, op, key_prefix
         self.entries = 0
+        self.numbered_rows = 0
         self.width = 0  # that its items need, if `columns` lets unknown ones in
         self.unknown: Counter[int] = Counter()
         self._fingerprint = Fingerprint()
@@ -85,7 +87,11 @@ class Staged:
 
     @property
     def content(self) -> str:
-        return str(self._fingerprint)
+        return self._fingerprint.content
+
+    @property
+    def checksum(self) -> str:
+        return self._fingerprint.checksum
 
     @property
     def index_base(self) -> int | None:
@@ -153,6 +159,7 @@ class Staged:
         self.entries += len(chunk.run.indices)
         self.width = max(self.width, chunk.width)
         self.unknown.update(chunk.unknown)
+        self.numbered_rows = max(self.numbered_rows, chunk.numbered_rows)
         np.add.at(self._sizes, chunk.run.buckets, chunk.row_bytes)
         return chunk.run
 
@@ -196,7 +203,8 @@ class Staged:
             indices, stored = indices.take(places), compact.take(places[: len(compact)])
         run = _Run(buckets[row_order], texts.offsets, texts.data, taken, indices, stored)
         row_bytes = np.diff(taken * ENTRY_BYTES + texts.offsets) + ROW_BYTES
-        return _Sorted(run, width, row_bytes, content, unknown)
+        numbered_rows = 0 if source.kind == "table" else pc.max(entries.keys).as_py() + 1
+        return _Sorted(run, width, row_bytes, content, unknown, numbered_rows)
 
 
 def _kept(runs: Iterable[_Run]) -> list[_Run]:
