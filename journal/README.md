@@ -162,6 +162,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Segments without a common user add up against a smaller dataset](bug-segments-add-up-against-a-smaller-dataset.md)
 - [A run that was held up put its withdrawn export back](bug-stale-run-corrected-a-newer-one.md)
 - [A read after a receipt could miss that write](bug-stale-read-after-a-receipt.md)
+- [A late night replaced a later one, unless its date had dashes](bug-late-night-of-another-spelling.md)
+- [`nightly` sealed nights that it had not seen, and not those in a store](bug-night-sealed-unseen.md)
 
 </details>
 

@@ -1,11 +1,8 @@
 """`farspan nightly`: load one night's files, and compute the next version from them."""
 
-import os
-import re
 import time
 from collections.abc import Callable
 from functools import partial
-from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal, TypeVar
 
 import typer
@@ -122,18 +119,24 @@ def _load_night(
     **options: object,
 ) -> "Loaded | History | None":
     """None if the night has no files, and is only sealed."""
+    from farspan.client.loading import save_nothing
     from farspan.client.rows import RowsClient
+    from farspan.inputs import nights
+    from farspan.inputs.files import shown
 
-    rows, files = RowsClient(connection), f"{folder.rstrip('/')}/{night}"
-    if _has_no_files(Path(folder), Path(files)):
-        note(f"{files} has no files, so this site takes part with the rows that it has")
-        _persist(partial(rows.seal_if_whole, dataset, night))
-        return None
-    if not _persist(partial(rows.dataset, dataset)).window_days:
-        is_date = re.fullmatch(r"\d{4}-\d\d-\d\d", night) and not options["day_column"]
-        options["as_of"] = night if is_date else None
+    rows, files = RowsClient(connection), nights.place_of(folder, night)
+    window_days, day = _persist(partial(rows.dataset, dataset)).window_days, nights.day_named(night)
+    ordered = not (window_days or options["any_day"] or options["op"] == "add")
+    if not (window_days or options["day_column"]):
+        options["as_of"] = nights.export_day(night) if ordered else nights.day_in(night)
     elif not options["day_column"]:
-        options["day"] = night
+        options["day"] = day or night
+    if _persist(partial(nights.is_empty, folder, night)):
+        note(f"{shown(files)} has no files, so this site takes part with the rows that it has")
+        _persist(partial(rows.seal_if_whole, dataset, night))
+        if ordered and not day:  # then only its place among the loads tells that an export is late
+            _persist(partial(save_nothing, rows, dataset, night, bool(options["replay"])))
+        return None
     if not (options["op"] or _persist(partial(rows.loads, dataset, night))):
         options["op"] = "replace"  # even if an erasure is named after the night too
     options |= {"load_id": night, "correct": True, "seal": night}
@@ -145,19 +148,6 @@ def _load_night(
             raise
     note("this profile may not add items here, so their entries will wait until someone does")
     return _persist(partial(attempt, unknown_items="skip"))
-
-
-def _has_no_files(folder: Path, files: Path) -> bool:
-    """Whether the night has no folder, or an empty one.
-
-    All else is for `ingest` to judge: a success marker alone, an empty file, a half-written
-    export, a URL, or a `folder` that cannot be entered.
-    """
-    if not (os.path.isdir(folder) and os.access(folder, os.X_OK)):
-        return False
-    if not os.path.lexists(files):
-        return True
-    return os.path.isdir(files) and os.access(files, os.R_OK) and not os.listdir(files)
 
 
 def _run_job(jobs: JobsClient, request: JobRequest, name: str) -> JobStatus:

@@ -289,6 +289,13 @@ def save(
     )
 
 
+def save_nothing(client: RowsClient, dataset: str, load_id: str, replay: bool) -> None:
+    """Give an id without a load an empty one, which any later lines of that id must correct."""
+    if not client.loads(dataset, load_id):
+        run = Run(load_id=load_id, replay=replay, seen_index=0)
+        save(client, dataset, Staged([], Columns(0)), run)
+
+
 def begin(client: RowsClient, dataset: str, staged: Staged, run: Run, trial: bool = False) -> Load:
     """Open the load, or find it again. A `trial` changes nothing."""
     assert staged.op != "erase"

@@ -132,7 +132,7 @@ def _open(
     elif not isinstance(data, str | os.PathLike):
         yield open_matrix(data)
     else:
-        with _naming_damage(shown(data), "a file or folder"):
+        with naming_damage(shown(data), "a file or folder"):
             found = walker.walk(named := replace(locate(data), decimal_marks=decimal_marks))
         alone = all(each.place.is_local for each in found)
         try:
@@ -148,7 +148,7 @@ def _open(
 
 def _check_no_side_file(files: Sequence[File]) -> None:
     """Beside files that show their format, `--format` would only read a README as rows."""
-    others = [file for file in files if not _format_of(file)]
+    others = [file for file in files if not format_of(file)]
     for file in others if len(others) < len(files) else ():
         if not file.finished or file.state().size_bytes:
             raise BadInput(
@@ -161,7 +161,7 @@ def _check_no_side_file(files: Sequence[File]) -> None:
 def _check_same_files(walker: Walker, named: File, found: Sequence[Found]) -> None:
     """Each file is watched only since it was opened. Before that, the folder may have changed."""
     paths = [each.place.path for each in found]
-    with _naming_damage(named.name, "a folder"):
+    with naming_damage(named.name, "a folder"):
         if paths != [named.path] and paths != [each.place.path for each in walker.walk(named)]:
             raise Unavailable(
                 f"{named} changed while it was read; load it again once it is written"
@@ -187,8 +187,8 @@ def _open_table(folder: File, options: ReadOptions, chosen: Mapping[str, str | N
 
 
 def _open_file(file: File, options: ReadOptions) -> Source:
-    kind = options.format or _format_of(file)
-    with _naming_damage(file.name, file.compression or "a file"):
+    kind = options.format or format_of(file)
+    with naming_damage(file.name, file.compression or "a file"):
         state = file.state()
         # Parquet's own compression may be in its name too, as in `plays.parquet.gz`.
         size_bytes = (
@@ -226,7 +226,7 @@ def _open_file(file: File, options: ReadOptions) -> Source:
 
 def _check_not_packed(file: File, kind: Format) -> None:
     """Names the cause, where a file cannot be read since it is not what its name says."""
-    with _naming_damage(file.name, "a file"), file.open() as raw:
+    with naming_damage(file.name, "a file"), file.open() as raw:
         start = raw.read(8)
     for signature, (tool, ending) in SIGNATURES.items():
         is_expected = tool == file.compression or (tool, kind) == ("zip", "npz")
@@ -240,7 +240,7 @@ def _check_not_packed(file: File, kind: Format) -> None:
 
 def _check_unchanged(file: File, state: State) -> None:
     """All files are opened before any is read, so a load has them as they were at one moment."""
-    with _naming_damage(file.name, "a file"), suppress(FileNotFoundError):
+    with naming_damage(file.name, "a file"), suppress(FileNotFoundError):
         if file.state() == state:
             return
     raise Unavailable(f"{file} changed while it was read; load it again once it is written")
@@ -251,23 +251,23 @@ def _no_rows(name: str) -> Source:
 
 
 def _opened(name: str, kind: str, open_source: Callable[[], Source]) -> Source:
-    with _naming_damage(name, kind):
+    with naming_damage(name, kind):
         source = open_source()
 
     def read() -> Iterator[Entries]:
-        with _naming_damage(name, kind):
+        with naming_damage(name, kind):
             yield from source.read()
 
     return replace(source, read=read)
 
 
-def _format_of(file: File) -> Format | None:
+def format_of(file: File) -> Format | None:
     plain = PurePosixPath(file.path.stem) if file.compression else file.path
     return next((kind for kind, (_, ends) in FORMATS.items() if plain.suffix.lower() in ends), None)
 
 
 @contextmanager
-def _naming_damage(name: str, kind: str) -> Iterator[None]:
+def naming_damage(name: str, kind: str) -> Iterator[None]:
     try:
         yield
     except DAMAGE as error:

@@ -1,0 +1,127 @@
+"""A night is empty only if that was seen, and a late one replaces no later one."""
+
+import errno
+import os
+from dataclasses import replace
+from datetime import date
+
+import pyarrow.fs
+import pytest
+
+from farspan.cli.nightly import _load_night
+from farspan.errors import BadInput, Conflict
+from farspan.inputs import files, nights
+from tests.inputs.site import TODAY, write_csv
+
+
+def lay_out(folder, *paths):
+    for path in paths:
+        (folder / path).parent.mkdir(parents=True, exist_ok=True)
+        (folder / path).mkdir() if path.endswith("/") else (folder / path).write_text("x")
+    return str(folder)
+
+
+def run_night(site, folder, night, lines=None, **options):
+    if lines:
+        (folder / night).mkdir()
+        write_csv(folder / night / "a.csv", lines)
+    usual = {"op": None, "day_column": None, "any_day": False, "replay": False}
+    return _load_night(site.connection, "d", str(folder), night, None, True, **usual | options)
+
+
+@pytest.fixture(params=["disk", "store"])
+def anywhere(request, monkeypatch):
+    """A file system that is not the local one is read by the calls that a store gets."""
+    if request.param == "store":
+        store = pyarrow.fs.SubTreeFileSystem("/", pyarrow.fs.LocalFileSystem())
+        monkeypatch.setattr(nights, "locate", lambda at: replace(files.locate(at), system=store))
+
+
+@pytest.mark.parametrize(
+    ("paths", "empty"),
+    [
+        ([], True),
+        (["2027-01-05/"], True),
+        (["2027-01-04/a.csv", "items.csv", "archive/2027-01-03/a.csv"], True),
+        (["2027-01-04/_delta_log/0.json"], True),
+        (["README"], True),
+        (["2027-01-05/a.csv"], False),
+        (["2027-01-05/_SUCCESS"], False),
+    ],
+)
+def test_a_night_is_empty_if_a_listing_shows_it(tmp_path, anywhere, paths, empty):
+    assert nights.is_empty(lay_out(tmp_path, *paths), "2027-01-05") == empty
+
+
+@pytest.mark.parametrize(
+    "path",
+    [
+        "_delta_log/0.json",
+        ".hoodie/hoodie.properties",
+        "day=2027-01-04/a.parquet",
+        "part-0.parquet",
+        "2027-01-05.csv",
+        "20270105/a.csv",
+        ".2027-01-05.tmp/a.csv",
+        "2027/01/05/a.csv",
+        "eu/2027-01-05/a.csv",
+        "clicks/day=2027-01-05/a.csv",
+    ],
+)
+def test_a_folder_that_is_not_laid_out_by_night_is_an_error(tmp_path, anywhere, path):
+    with pytest.raises(BadInput, match=r"may be elsewhere|Hudi"):
+        nights.is_empty(lay_out(tmp_path, path), "2027-01-05")
+
+
+def test_a_missing_folder_is_an_error(tmp_path, anywhere):
+    with pytest.raises(BadInput, match="does not exist"):
+        nights.is_empty(str(tmp_path / "typo"), "2027-01-05")
+
+
+def test_a_read_error_seals_nothing(site, tmp_path, monkeypatch):
+    def failing(call):
+        def at(path, *arguments, **options):
+            if str(path) == str(tmp_path / "monday"):
+                raise OSError(errno.EIO, os.strerror(errno.EIO))
+            return call(path, *arguments, **options)
+
+        return at
+
+    site.declare()
+    lay_out(tmp_path, "monday/a.csv")
+    with monkeypatch.context() as patch, pytest.raises(BadInput, match="Input/output error"):
+        for name in "stat", "lstat", "listdir":
+            patch.setattr(os, name, failing(getattr(os, name)))
+        run_night(site, tmp_path, "monday")
+    assert not site.sealed("monday")
+
+
+def test_the_settings_of_a_url_stay_at_its_end():
+    assert nights.place_of("s3://lake/clicks/?region=x", "n") == "s3://lake/clicks/n?region=x"
+    assert nights.place_of("/data/why?", "n") == "/data/why?/n"
+
+
+@pytest.mark.parametrize(
+    "name", ["20260105", "2026_01_05", "2026.1.5", "run-2026-01-05T02", "2026010502", "2026-W02"]
+)
+def test_a_date_may_be_spelled_in_many_ways(name):
+    assert nights.export_day(name) == date(2026, 1, 5)
+
+
+@pytest.mark.parametrize("name", ["05-01-2026", "05012026", "5.1.26", "260105", "05Jan26"])
+def test_a_date_that_cannot_be_ordered_is_refused(name):
+    with pytest.raises(BadInput, match="--any-day"):
+        nights.export_day(name)
+
+
+def test_a_late_night_does_not_replace_a_later_one(site, tmp_path):
+    site.declare()
+    run_night(site, tmp_path, "20260106", later := [("ann", "a", 9)])
+    with pytest.raises(Conflict, match="would replace newer rows"):
+        run_night(site, tmp_path, "20260105", [("ann", "a", 2)])
+    site.check(later)
+
+
+def test_a_window_takes_a_date_without_dashes(site, tmp_path):
+    site.declare(TODAY)
+    assert run_night(site, tmp_path, f"{TODAY:%Y%m%d}", [("ann", "a", 2)]).day == TODAY
