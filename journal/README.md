@@ -129,6 +129,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A night's `total_variance` was a thousand times off](bug-uncentred-nights.md)
 - [Privacy's cost was understated](bug-understated-cost.md)
 - [Errors that were rated as signal](bug-errors-rated-as-signal.md)
+- [The byte estimate gave away an exact figure of a private site's rows](bug-byte-estimate-read-the-rows.md)
 
 </details>
 

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from farspan.errors import Refused
 from farspan.inputs.generate import Recipe, matrix
 from farspan.jobs.api import JobRequest
 from farspan.rows.batch import Batch
@@ -45,3 +46,32 @@ async def test_a_plan_looks_at_the_rows_and_its_figure_is_admitted_as_a_cap(stag
     assert planned_bytes < estimate(200_000, 16, 3, SolverSettings()).bytes / 10
     capped = JobRequest(model="w", cap_bytes=planned_bytes + 600_000, wait_for_seal="later")
     assert not (await stage.jobs["a"].submit(capped, "capped")).ended
+
+
+@on_stage(policy="private")
+async def test_a_private_site_s_estimate_does_not_depend_on_which_items_its_rows_have(stage):
+    await stage.rows["a"].create_dataset("wide", columns=20_000)
+    await stage.jobs["a"].create_model(ModelSpec(name="w", dataset="wide", k=64))
+    await stage.jobs["a"].wait_declared("w")
+    rows = matrix(Recipe(600, 20_000, 20, sites=1), 0)
+    await stage.rows["a"].put("wide", "all", Batch.from_matrix(range(600), rows))
+
+    async def told():
+        with pytest.raises(Refused, match="estimated to send") as refusal:
+            await stage.jobs["b"].submit(JobRequest(model="w", cap_bytes=1000), "capped")
+        return str(refusal.value), (await stage.jobs["a"].plan(JobRequest(model="w"))).wan_bytes
+
+    await told()  # its plan tells the home the other sites' sizes
+    before = await told()
+    await stage.rows["a"].put("wide", "one-more", Batch.from_matrix([600], rows[:1]))
+    assert await told() == before
+
+
+@pytest.mark.parametrize("popularity", ["zipf", "equal"])
+def test_a_private_job_sends_about_what_was_estimated_without_its_rows(popularity):
+    recipe = Recipe(20_000, 6_000, 40, popularity, sites=3)
+    rows, settings = [matrix(recipe, site) for site in range(3)], SolverSettings(max_privacy_cost=1)
+    data = Data(recipe.rows, sum(x.nnz for x in rows), Popularity.usual(recipe.columns), 3)
+    sent_bytes = sum(fit(rows, 24, settings, policy="private").mail.bytes_by_kind().values())
+    expected = estimate(recipe.columns, 24, 3, settings, data=data)
+    assert expected.bytes == pytest.approx(sent_bytes, rel=0.3)

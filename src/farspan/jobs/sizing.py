@@ -109,7 +109,7 @@ class Sizing:
             data = Data(
                 rows=sum(part.rows for part in parts) * scale / COARSENESS,
                 entries=sum(part.entries for part in parts) * scale / COARSENESS,
-                popularity=await popularity.sample(site.host, site.rows, spec.dataset),
+                popularity=await popularity.shareable(site.host, site.rows, spec.dataset),
                 private_sites=round(sum(part.exposure is not None for part in parts) * scale),
                 masked=site.host.config.policy == "masked",
             )

@@ -1,4 +1,4 @@
-"""How popular a dataset's items are, as far as a sample of one site's rows shows."""
+"""How popular a dataset's items are, as far as one site may tell the others."""
 
 import math
 from typing import NamedTuple
@@ -16,6 +16,7 @@ MOST_SAMPLED = 2**24  # entries
 _RARE = 32  # picks, below which chance blurs an item's count
 _RATES = 2 ** np.arange(-8, 5.5, 0.5)  # the expected picks that rare items may have
 _STEPS = 200
+_FLAT_RANKS = 32  # a usual item's popularity is 1 / (rank + this)
 
 
 class Popularity(NamedTuple):
@@ -27,6 +28,14 @@ class Popularity(NamedTuple):
     @classmethod
     def equal(cls, columns: int) -> "Popularity":
         return cls(np.array([1 / columns]), np.array([float(columns)]))
+
+    @classmethod
+    def usual(cls, columns: int) -> "Popularity":
+        """By Zipf's law, which most catalogues follow."""
+        ends = np.unique(np.rint(np.geomspace(1, columns, 64)))
+        items = np.diff(ends, prepend=0)
+        rates = 1 / (ends - items / 2 + _FLAT_RANKS)
+        return cls(rates / (rates @ items), items)
 
     @classmethod
     def of(cls, picks: Array) -> "Popularity":
@@ -51,9 +60,14 @@ class Popularity(NamedTuple):
         return self.items * used, expected / used
 
 
-async def sample(host: Host, rows: RowService, dataset: str) -> Popularity:
-    """Reads about two entries for each column, and sends nothing to other sites."""
+async def shareable(host: Host, rows: RowService, dataset: str) -> Popularity:
+    """For a byte estimate, which other sites see exactly. A private site therefore reads no row.
+
+    An open one reads about two entries for each column.
+    """
     columns, (_, entries) = rows.dataset(dataset).columns, rows.size_bound(dataset)
+    if host.config.policy != "open":
+        return Popularity.usual(max(columns, 1))
     shards = 2 ** math.ceil(math.log2(max(entries / SHARD_ENTRIES, 1)))
     wanted = math.ceil(min(2 * columns, MOST_SAMPLED) / SHARD_ENTRIES)
     cut, picks = Cut(dataset, 0, FOREVER_US, columns), np.zeros(columns, np.int32)
