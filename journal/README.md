@@ -249,6 +249,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [`--renew` kept a job that lacked entries whose items were on their way](bug-renewal-and-items-on-their-way.md)
 - [A signal could cost `fit` its earlier result, or go unheeded](bug-signals-during-fit.md)
 - [A waiting job named the wrong site](bug-wrong-site-named.md)
+- [Private nights failed with "internal error (TypeError)"](bug-numpy-in-a-manifest.md)
 
 </details>
 

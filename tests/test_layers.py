@@ -14,7 +14,7 @@ ROOT = Path(farspan.__file__).parent
 # From the bottom up. A part may import those in lower layers, never one beside or above it.
 LAYERS = [
     {"errors", "cgroups", "placement"},
-    {"specs", "arrays", "units"},
+    {"specs", "arrays", "units", "plain"},
     {"weighting", "keystream", "accountant", "parameters", "compatible"},
     {"concurrency", "config", "failpoints", "heap", "steady", "threads"},
     {"disk", "supervisor"},

@@ -12,12 +12,13 @@ import msgspec
 from msgspec import UNSET, Struct, inspect
 from msgspec.structs import fields, replace
 
+from farspan.plain import builtin
 from farspan.specs import ADDED
 
 
 def encode(value: object) -> bytes:
     """A request or an answer."""
-    return msgspec.json.encode(_without_unset(value))
+    return msgspec.json.encode(_without_unset(value), enc_hook=builtin)
 
 
 def decode_answer(body: bytes, kind: Any) -> Any:

@@ -18,6 +18,7 @@ from farspan.dataflow.messages import Channel, Message, arrays_of, consult
 from farspan.dataflow.site import Address
 from farspan.errors import BadInput
 from farspan.kernels.jit import frozen
+from farspan.plain import packed
 from farspan.sums.strip_gram import StripGram
 
 _GRAM_BITS = 18
@@ -148,7 +149,7 @@ class Consultations:
                 await site.store(self._checkpoint_of(round), msgpack.encode(checkpoint))
                 # As a new leader would, since the order of an array in memory can change bits.
                 decider = await site.compute(decider.resumed, checkpoint)
-            return msgpack.encode(decision), decider
+            return packed(decision), decider
 
         return await site.shared.run(f"decision {round}", make)
 

@@ -5,7 +5,7 @@ from functools import partial
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import Struct, msgpack
+from msgspec import Struct, ValidationError, msgpack
 from msgspec.structs import replace
 
 from farspan.algorithm.decision import Decision, columnwise, matrix
@@ -18,8 +18,10 @@ from farspan.dataflow.blocks import Arithmetic, Block, Deferred, inner, mixed
 from farspan.dataflow.messages import note
 from farspan.dataflow.parts import on_every_node, total
 from farspan.dataflow.site import Arrays
+from farspan.errors import Refused
 from farspan.kernels import dense
 from farspan.parameters import Parameters, rows_of
+from farspan.plain import as_read, packed
 from farspan.specs import Lookout, Privacy, Quality, Solution
 
 FLOAT32_RANGE = 1e3  # of variances, beyond which float32 leaves the first in the last's residual
@@ -129,7 +131,7 @@ async def publish(
         if axes.overlap and found.along_parent is not None:
             shares = found.along_parent / (spread * columns.scale**2 or 1)
             axes = replace(axes, overlap=axes.overlap + shares.astype("<f4").tobytes())
-        return msgpack.encode(axes)
+        return packed(axes)
 
     extremes = on_every_node(site, "extremes", on_this_node)
     overlap = total(site, "drift", rows.own_strips * job.has_parent, overlap_term, limbs=2)
@@ -181,7 +183,26 @@ async def publish(
         spare_variances=None if found.spare_values is None else variances(found.spare_values),
         most_drift=axes.most_drift,
     )
-    return solution, receipts
+    return readable(solution), receipts
+
+
+def readable(solution: Solution) -> Solution:
+    """As every client will read it. Refuses the job if a figure that it must state is no number."""
+    quality = solution.quality
+    residuals = quality.residuals if np.isfinite(quality.residuals).all() else []
+    quality = replace(quality, residuals=residuals, history=captured_shares(quality.history))
+    try:
+        return as_read(replace(solution, quality=quality))
+    except ValidationError as error:
+        raise Refused(
+            f"the result has a figure that is not a finite number ({error}). Check that the rows "
+            "vary, and rescale any columns of extreme values"
+        ) from error
+
+
+def captured_shares(history: Sequence[float]) -> list[float]:
+    """As in `Quality.history`. A share of no variance counts as 0."""
+    return [float(share) if np.isfinite(share) else 0.0 for share in history]
 
 
 def _directions(old: Packed, places: Array | slice, spares: int) -> Array:

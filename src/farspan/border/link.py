@@ -14,8 +14,6 @@ from collections.abc import Callable, Mapping
 from time import monotonic
 from typing import cast
 
-import msgspec
-
 from farspan.border.api import LinkState, Purpose
 from farspan.border.dealing import Dealer, Speed
 from farspan.border.demand import Demand
@@ -33,6 +31,7 @@ from farspan.border.store import Message, hashed
 from farspan.border.widening import streams_wanted, widen
 from farspan.concurrency import Backoff, Tasks, Wakeup, wait_at_most
 from farspan.errors import Unavailable
+from farspan.plain import packed
 from farspan.sitelog.host import Host
 
 TICK_S = 0.1
@@ -456,7 +455,7 @@ class Link:
     async def _ask_to_relay(
         self, request: RelayRequest, payer: Payer, timeout_s: float
     ) -> RelayOffer:
-        message = await hashed(self._host, msgspec.msgpack.encode(request))
+        message = await hashed(self._host, packed(request))
         if (direct := self._direct()) is None:
             raise Unavailable(f"site {self.sender.peer} does not answer")
         answer = await direct.call(RELAY.name, message, payer, payer.purpose, timeout_s)

@@ -30,6 +30,7 @@ from farspan.border.sender import Sender, Transfer
 from farspan.border.store import hashed
 from farspan.concurrency import Tasks
 from farspan.errors import BadInput, FarspanError, Forbidden, Refused, Unavailable
+from farspan.plain import packed
 from farspan.sitelog.host import Host
 from farspan.transport.api import Failure, Method
 
@@ -242,7 +243,7 @@ class Responder:
         request = decode(payload, method.request_type)
         try:
             async with asyncio.timeout(call.timeout_s):
-                answer = msgspec.msgpack.encode(await handler(self._peer, request))
+                answer = packed(await handler(self._peer, request))
         except FarspanError:
             raise
         except TimeoutError as error:

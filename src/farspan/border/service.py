@@ -39,6 +39,7 @@ from farspan.border.streams import READ_BUFFER_BYTES
 from farspan.border.tap import Tap
 from farspan.concurrency import Backoff, Wakeup, together
 from farspan.errors import BadInput, FarspanError, Unavailable
+from farspan.plain import packed
 from farspan.sitelog.host import Host
 from farspan.transport.api import Answer, Method, Request
 from farspan.transport.http import caller
@@ -117,7 +118,7 @@ class Border:
                     return cast(Answer, await self._handlers[method.name].handler(site, request))
                 if site not in gateway.links:
                     raise BadInput(f"{site!r} is not one of {', '.join(self._host.config.sites)}")
-                payload = msgspec.msgpack.encode(request)
+                payload = packed(request)
                 check_size(f"the request of {method.name}", len(payload))
                 if job is None:  # it is paid from the account of the site's day
                     await self._host.clock.refresh()

@@ -3,10 +3,12 @@
 import msgspec
 
 from farspan.algorithm.job import Shard
+from farspan.algorithm.publish import captured_shares
 from farspan.errors import Refused
 from farspan.exposure.api import Bounded
 from farspan.exposure.service import Budget, Payer
 from farspan.parameters import Parameters
+from farspan.plain import as_read
 from farspan.rows.service import RowService
 from farspan.runtime.site import NodeSite
 from farspan.runtime.timeline import Timeline
@@ -70,7 +72,7 @@ class NodeSource:
 
     def note_forecast(self, forecast: Forecast) -> None:
         if self._timeline is not None:
-            self._timeline.progress.forecast = forecast
+            self._timeline.progress.forecast = as_read(forecast)
             if self._order.forecast:
                 raise Refused("the job was only to make a forecast")
 
@@ -83,5 +85,5 @@ class NodeSource:
 
     def converging(self, missed: float | None, history: list[float]) -> None:
         if self._timeline is not None:
-            self._timeline.progress.missed_estimate = missed
-            self._timeline.progress.history = list(history)
+            self._timeline.progress.missed_estimate = None if missed is None else float(missed)
+            self._timeline.progress.history = captured_shares(history)

@@ -19,6 +19,7 @@ from farspan.dataflow.local import LocalSite, Mail
 from farspan.keystream import Key
 from farspan.node.arithmetic import VERSION
 from farspan.parameters import Parameters
+from farspan.plain import as_read, packed
 from farspan.rows.segments.records import hash_texts
 from farspan.specs import (
     COLD_ALLOWANCE,
@@ -97,7 +98,7 @@ class LocalSource:
         """The caller has the rows."""
 
     def note_forecast(self, forecast: Forecast) -> None:
-        self.forecast = forecast
+        self.forecast = as_read(forecast)
 
     async def blame(self, key_hash: int, cause: str) -> None:
         """The caller has the rows."""
@@ -190,6 +191,7 @@ def fit(
         sites = [LocalSite(name, names, mail, pool) for name in names]
         each = zip(sites, jobs, sources, strict=True)
         results = await together(site.run(solve(site, job, source)) for site, job, source in each)
+        assert len({packed(solution) for solution, _ in results}) == 1, "the sites' results differ"
         return results[0][0]
 
     with ThreadPoolExecutor(max(threads, 1)) as pool:

@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from farspan.errors import FarspanError, TooLarge, error_named
+from farspan.plain import packed
 
 MAX_COMMAND_BYTES = 8 * 2**20
 PROPOSE_TIMEOUT_S = 15.0
@@ -81,7 +82,7 @@ class Table(Generic[State, Command]):
         The command is sent again after a change of leader, so it must be idempotent.
         After `Unavailable` it may or may not take effect.
         """
-        payload = msgspec.msgpack.encode(command)
+        payload = packed(command)
         if len(payload) > MAX_COMMAND_BYTES:
             raise TooLarge(
                 f"a command to table {self.name} has {len(payload)} bytes; "

@@ -72,13 +72,18 @@ def announce(strips: Strips, least: float, most: float, ends_plan: bool) -> None
     """Refuses a job that is surely too dear. If it `ends_plan`, a job that only forecasts ends."""
     if ends_plan:
         epsilon = epsilon_of(strips.outlet.usual * strips.outlet.breadth)
-        strips.source.note_forecast(Forecast(least, most, epsilon))
+        strips.source.note_forecast(Forecast(_share(least), _share(most), epsilon))
     refuse_if_dear(strips, least, most)
+
+
+def _share(cost: float) -> float:
+    """A cost that is no number may be all of the variance."""
+    return cost if math.isfinite(cost) else 1.0
 
 
 def refuse_if_dear(strips: Strips, least: float, most: float) -> None:
     """If even the `least` cost is over the job's limit."""
-    job = strips.job
+    job, least, most = strips.job, _share(least), _share(most)
     if least <= (limit := job.max_privacy_cost):
         return
     enough = min(1, math.ceil(most * 1000) / 1000)

@@ -14,7 +14,7 @@ from functools import partial, reduce
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import msgpack, structs
+from msgspec import structs
 
 from farspan.accountant import FIRST_BREADTH
 from farspan.algorithm.job import Job, Source
@@ -31,6 +31,7 @@ from farspan.errors import Refused
 from farspan.kernels.dense import add_to_noise, nearest
 from farspan.kernels.gaussian import normal
 from farspan.keystream import KEY_BYTES, Key, Label
+from farspan.plain import packed
 from farspan.sums.masked import Masks, covered_bytes, public_key, unmasked
 
 _STEP = 0.5  # of a site's noise. On a coarser grid, the total would show how each site rounded.
@@ -120,7 +121,7 @@ class Outlet:
         settings = structs.replace(job.settings, seed=0, max_privacy_cost=None)
         model = job.model.k, job.model.weighting, float(job.model.row_bound or 0), job.columns
         start = parent and (job.parent_version, parent.explained_variance)
-        facts = msgpack.encode((settings, model, start, job.allowance, site.sites, job.policy))
+        facts = packed((settings, model, start, job.allowance, site.sites, job.policy))
         version = source.arithmetic.partition("-")[0]
         secret = job.secret.derive(facts, version, source.snapshot, digest)
         counting = _COUNT_SHARE * (job.allowance.usual_mu_squared or 0)
