@@ -291,6 +291,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A retirement undid a commit, let a rollback through, or came after its withdrawal](bug-retired-homes.md)
 - [After two restores, status named the later backup's time](bug-status-of-two-restores.md)
 - [Restores that nobody noticed, and a consent that came back](bug-unnoticed-restores.md)
+- [Deleting a dataset dropped its erasures](bug-a-deletion-dropped-erasures.md)
+- [Release 0.6.0 opened the data folders of 0.7.0](bug-an-older-release-opened-the-folder.md)
 
 </details>
 

@@ -235,3 +235,16 @@ def test_the_entries_of_earlier_releases_end_as_they_did():
         apply(state, Create(model, "x/0"), Entry(1, 1))
     apply(state, Create(model, "y/1"), Entry(1, 1))
     assert state.models == {"n": model}
+
+
+@on_stage()
+async def test_an_erasure_works_while_a_deletion_waits_and_outlasts_it(stage):
+    await begin_without(stage, "c")
+    for site in "ab":
+        assert (await stage.rows[site].erase("d", ["first"], within_s=0)).found == 1
+    await eventually(lambda: stage.services("b").rows.holdings("d").erasures[0].done, 60)
+    await stage.start("c")
+    await eventually(lambda: not holders(stage), 60)
+    await declare(stage, "a")
+    assert [(await stage.put(site, "first")).erased_rows for site in SITES] == [1, 1, 0]
+    assert (await stage.commit("j")).solution.rows == 1

@@ -32,3 +32,30 @@ def test_status_and_metrics_show_an_erasure_that_a_dead_node_holds_up(tmp_path):
         assert has_metric(1)
         federation.start("a", dead)
         until(lambda: not problems() and has_metric(0))
+
+
+def test_deleting_the_dataset_leaves_its_erasure_due_on_every_disk(tmp_path):
+    key = "a-user-who-has-left"
+    with Federation(tmp_path, ["a"], 3, None, threads=1) as federation:
+        connection = federation.connect("a")
+
+        def overdue():
+            problems = connection.call("GET", "/v1/status")["problems"]
+            return [each for each in problems if "erasure late of dataset d" in each["cause"]]
+
+        def has_row(node):
+            files = (federation.data_dir("a", node) / "rows").glob("*-*")
+            return any(key.encode() in file.read_bytes() for file in files)
+
+        rows = Client(connection).rows
+        rows.create_dataset("d", 2)
+        rows.put("d", "b", Batch([key], [0, 1], [0], [1]))
+        dead = next(filter(has_row, federation.nodes("a")))
+        federation.kill("a", dead)
+        rows.erase("d", [key], 0, "late")
+        rows.delete_dataset("d")
+        until(overdue, 30)
+        federation.start("a", dead)
+        federation.wait_ready()
+        assert not has_row(dead)
+        until(lambda: not overdue())

@@ -75,9 +75,6 @@ class SiteServices:
         self.name = host.config.site
         self._table = host.log.table("jobs", Jobs, Command, Jobs(), apply)
         rows.catalogues.before_declaring = self.settle
-        rows.open_loss = lambda: any(
-            loss.since_us and not loss.settlement for loss in self.state.history.losses
-        )
         self._started: tuple[int, float] | None = None
         host.keep_running("jobs.note_start", self._note_start)
         border.members = lambda: self.sites

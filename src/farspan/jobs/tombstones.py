@@ -55,7 +55,7 @@ class Tombstones:
 
     async def _obey(self, name: str, dataset_id: str, first_generation: int) -> None:
         rows = self._site.rows
-        delete = datasets.Delete(name, first_generation, True, dataset_id)
+        delete = datasets.Delete(name, first_generation, True, dataset_id, keeps_bars=True)
         await rows.store.reserves.release_where_full()
         ledger = rows.store.state.ledgers.get(name)
         if ledger and not ledger.apart and delete.covers(ledger.dataset):

@@ -147,7 +147,8 @@ class _Reading:
         yield _family("jobs", "Recent jobs", "state", Counter(job.state for job in site.jobs))
         yield from _fields(LINK_FIELDS, "peer", site.links)
         yield from _fields(DATASET_FIELDS, "dataset", {each.name: each for each in site.datasets})
-        overdue = {each.name: len(each.overdue_erasures) for each in site.datasets}
+        overdue = {each.name: 0 for each in site.datasets}
+        overdue |= {name: len(erasures) for name, erasures in site.overdue_erasures.items()}
         yield _family("dataset_erasures_overdue", "Not done by their deadline", "dataset", overdue)
         budgets = {each.name: each.exposure for each in site.datasets if each.exposure}
         yield from _fields(EXPOSURE_FIELDS, "dataset", budgets)

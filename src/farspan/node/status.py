@@ -27,6 +27,7 @@ from farspan.node.status_api import (
 from farspan.node.status_problems import find_problems, old_models
 from farspan.node.survey import Survey
 from farspan.node.survival import assess
+from farspan.rows.holdings import overdue_erasures
 from farspan.rows.service import RowService
 from farspan.sitelog.host import Host
 from farspan.specs import Spec
@@ -104,6 +105,7 @@ class Status:
                 for name, model in site.state.models.items()
                 if (bounded := site.engine.budget.bounded(model.spec))
             },
+            overdue_erasures=overdue_erasures(self._rows.store),
             losses=self._jobs.sites.losses(),
             sites=sites,
             survival=self._survival(nodes),

@@ -85,6 +85,7 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     jobs: list[JobStatus]  # unfinished ones first
     setbacks: dict[str, JobStatus | None] = {}  # by model: its last job, which published nothing
     bounded: dict[str, Bounded] = {}  # by model: what the row bound did in its last job here
+    overdue_erasures: dict[str, list[Erasure]] = {}  # by dataset, deleted ones too
     losses: list[Loss] = []  # of every site
     sites: Sites | None = None
     survival: Survival | None = None

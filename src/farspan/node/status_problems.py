@@ -219,9 +219,9 @@ def _of_data(status: SiteStatus) -> Iterator[Problem]:
 
 
 def _of_erasures(status: SiteStatus) -> Iterator[Problem]:
-    for dataset in (each for each in status.datasets if each.overdue_erasures):
-        first, *others = sorted(dataset.overdue_erasures, key=lambda each: each.deadline_us)
-        cause = f"erasure {first.batch_id} of dataset {dataset.name} is overdue"
+    for dataset, overdue in status.overdue_erasures.items():
+        first, *others = sorted(overdue, key=lambda each: each.deadline_us)
+        cause = f"erasure {first.batch_id} of dataset {dataset} is overdue"
         cause += f" since {iso_time(first.deadline_us)}" + f", with {len(others)} more" * bool(
             others
         )
@@ -231,10 +231,8 @@ def _of_erasures(status: SiteStatus) -> Iterator[Problem]:
             advice = f"Start node {nodes}, or remove it and wipe its disk."
         else:
             cause += ": the files that hold its rows have yet to be rewritten"
-            advice = (
-                f"Start the nodes that are down, and see `farspan dataset show {dataset.name}`."
-            )
-        yield Problem("critical", f"dataset {dataset.name}", cause, advice)
+            advice = f"Start the nodes that are down, and see `farspan dataset show {dataset}`."
+        yield Problem("critical", f"dataset {dataset}", cause, advice)
 
 
 def _of_budgets(status: SiteStatus) -> Iterator[Problem]:

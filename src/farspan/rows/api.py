@@ -153,6 +153,7 @@ class Readmission(Struct, frozen=True):
     keys: int  # distinct ones
     found: int  # those that were erased; it changes nothing for the others
     time_us: int
+    overruled: int = 0  # keys that stay erased, since it repeats a lost one that is older
 
 
 class Seal(Struct, frozen=True):

@@ -195,7 +195,7 @@ class Catalogues:
     async def meet(self, other: Dataset, deleted: Deletion = Deletion()) -> Dataset | None:  # noqa: B008
         """This site's dataset of the same name, once it has given way to an older equal."""
         held: Dataset | None = await self._store.table.propose(
-            Merge(other, deleted, self._host.config.site), Dataset | None
+            Merge(other, deleted, self._host.config.site, keeps_bars=True), Dataset | None
         )
         return held
 

@@ -40,6 +40,17 @@ def holdings_of(store: Store, ledger: Ledger) -> Holdings:
     )
 
 
+def overdue_erasures(store: Store) -> dict[str, list[Erasure]]:
+    """By the name of their dataset, which may have been deleted since."""
+    state, found = store.state, dict[str, list[Erasure]]()
+    held = ((name, ledger.purges) for name, ledger in state.ledgers.items())
+    for name, purges in (*state.deleted_purges.items(), *held):
+        erasures = (_progress(store, *purge) for purge in purges.items())
+        if overdue := [each for each in erasures if each.overdue]:
+            found.setdefault(name, []).extend(overdue)
+    return found
+
+
 def _progress(store: Store, batch_id: str, purge: Purge) -> Erasure:
     """A member that has never started has no rows, so it makes no erasure overdue."""
     log, swept, rewritten = store.host.log, store.state.swept, purge.rewritten_index > 0

@@ -117,6 +117,11 @@ def add_routes(rows: "RowService") -> None:
         yield await loadable(request, dataset)
         rows.check_wanted(rows.dataset(dataset))
 
+    @asynccontextmanager
+    async def erasing(request: web.Request, dataset: str) -> AsyncIterator[int | None]:
+        """A deletion may wait for long, or be withdrawn, so it holds up no erasure."""
+        yield await generation(request, dataset)
+
     async def read_batch(request: web.Request) -> Batch:
         if request.content_type == "application/json":
             limit = min(MAX_BATCH_BYTES, host.config.limits.max_json_bytes)
@@ -245,7 +250,7 @@ def add_routes(rows: "RowService") -> None:
     async def put_batch(request: web.Request, dataset: str) -> object:
         batch_id, options = _batch_id(request), query(request, _PutQuery)
         batch = await read_batch(request)
-        async with loading(request, dataset) as meant:
+        async with (erasing if batch.op == "erase" else loading)(request, dataset) as meant:
             return await rows.put(
                 dataset,
                 batch_id,

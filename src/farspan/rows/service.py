@@ -67,15 +67,13 @@ class RowService:
         self.catalogues = Catalogues(store)
         self.check_wanted: Callable[[Dataset], None] = lambda dataset: None
         """Raises while rows that are loaded into the dataset would be dropped."""
-        self.open_loss: Callable[[], bool] = lambda: False
-        """Whether the site has lost changes, as in a restore, and that is not settled yet."""
         self._shards = Shards(store)
         self._changes = Changes(store, self._shards, self.catalogues)
         self._upgrader = Upgrader(store, self._shards, timing)
         self._intake = Intake(store)
         self._batches = Batches(store, self._intake)
         self._loads = Loads(store, self._intake, timing)
-        self._erasing = Erasing(store, self._shards, self._intake, self._batches)
+        self.erasing = Erasing(store, self._shards, self._intake, self._batches)
         host.log.table("stub_key", list[bytes], bytes, [], keep_first)  # older logs have it
         host.log.while_leader("rows.compact", Compactor(store, self._shards, timing).run)
         host.log.while_leader("rows.repair", Repairer(store, timing).run)
@@ -124,7 +122,8 @@ class RowService:
     ) -> None:
         """Drop this site's rows and declaration of a dataset; see `Delete`."""
         await self.store.reserves.release_where_full()
-        await self.store.table.propose(Delete(name, first_generation, everywhere, id, None, True))
+        delete = Delete(name, first_generation, everywhere, id, keeps_batches=True, keeps_bars=True)
+        await self.store.table.propose(delete)
 
     async def unlearn_deletions(self) -> None:
         await self.store.table.propose(Unlearn())
@@ -166,7 +165,7 @@ class RowService:
             return await self._batches.put(declared, batch_id, batch, day, as_of, full_from, replay)
         if full_from:
             raise BadInput("an erasure cannot end a full load")
-        return await self._erasing.erase(declared, batch_id, batch, erase_within_s)
+        return await self.erasing.erase(declared, batch_id, batch, erase_within_s)
 
     async def readmit(
         self, dataset: str, id: str, keys: Batch, from_day: date, generation: int | None = None
@@ -175,7 +174,7 @@ class RowService:
         await self._upgrader.ready_for_rows(dataset)
         await self.host.log.sync()
         (ledger := self.store.state.ledger(dataset)).check_generation(generation)
-        return await self._erasing.readmit(ledger.dataset, id, keys, from_day)
+        return await self.erasing.readmit(ledger.dataset, id, keys, from_day)
 
     async def begin(
         self, dataset: str, request: LoadRequest, generation: int | None = None, trial: bool = False

@@ -377,7 +377,10 @@ class Deletion(Struct, frozen=True):
 
 
 class Remains(FormerRemains, Struct):
-    """The fields that a site keeps when it drops its own copy of a dataset, to take another's."""
+    """What the next dataset of a name takes over from one that the site has dropped.
+
+    Quarantines stay only if it dropped its own copy, to take another site's.
+    """
 
     quarantines: list[Quarantine] = []
     bars: list[Bar] = []
@@ -400,7 +403,8 @@ class State(Struct):
     remains: dict[str, Remains] = {}
     kept: list[str] = []  # the jobs among the pins whose cuts have been made the previous one
     upgraded: bool = False  # what earlier releases kept of loads and erasures has been converted
-    replaying: bool = False  # since a restore, it takes only rows that repeat lost ones
+    replaying: bool = False  # while the site has an open loss, it takes only rows that repeat some
+    deleted_purges: dict[str, dict[str, Purge]] = {}  # by the dropped dataset's name and batch id
 
     def deletion(self, dataset: str) -> Deletion:
         return self.deletions.get(dataset, Deletion())

@@ -139,6 +139,7 @@ class Merge(Change):
     dataset: Dataset
     deleted: Deletion = Deletion()  # as the site that has it knows
     site: str = ""  # this one
+    keeps_bars: bool = False  # as in `Delete`
 
     def apply(self, state: State, entry: Entry) -> Dataset | None:
         new, ledger = self.dataset, state.ledgers.get(self.dataset.name)
@@ -155,11 +156,12 @@ class Merge(Change):
         if ledger.apart and not (old.id and old.id == new.id):
             if ledger.receipts:
                 raise Conflict(apart_words(old.name))
-            _drop(state, ledger)
+            _drop(state, ledger, entry, self.keeps_bars)
             return None
         alike, partial = _alike(old, new), ledger.pieces and old.columns < new.columns
         if new.id < old.id and partial and not (alike or ledger.receipts or old.owner == self.site):
-            _drop(state, ledger)  # its owner may give way before it has sent the rest
+            # Its owner may give way before it has sent the rest.
+            _drop(state, ledger, entry, self.keeps_bars)
             return None
         if (new.id, new.owner) < (old.id, old.owner) and alike:
             if old.id != new.id:
@@ -181,6 +183,7 @@ class Delete(Change):
     id: str | None = None  # empty: only a dataset that has none
     seen_us: int | None = None  # the ledger's clock, when its rows were judged
     keeps_batches: bool = False  # only in the entries of earlier releases
+    keeps_bars: bool = False  # for the next dataset of the name; earlier releases forgot them
 
     def apply(self, state: State, entry: Entry) -> None:
         name, ledger = self.dataset, state.ledgers.get(self.dataset)
@@ -189,7 +192,7 @@ class Delete(Change):
             if self.seen_us not in (None, ledger.clock_us):
                 raise Unavailable(f"dataset {name} has just changed; try again")
             ids.append(ledger.dataset.id)
-            _drop(state, ledger)
+            _drop(state, ledger, entry, self.keeps_bars)
             if not self.everywhere and not ledger.apart:
                 former = {} if state.upgraded else asdict(remains_of(ledger, self.keeps_batches))
                 state.remains[name] = Remains(ledger.quarantines, ledger.bars, **former)
@@ -260,8 +263,15 @@ def _alike(old: Dataset, new: Dataset) -> bool:
     return same or old.owner == new.owner
 
 
-def _drop(state: State, ledger: Ledger) -> None:
+def _drop(state: State, ledger: Ledger, entry: Entry, keeps_bars: bool) -> None:
+    """Its erasures outlast it: their keys stay barred, and every disk must still confirm them."""
     name = ledger.dataset.name
+    if keeps_bars and ledger.bars:
+        state.remains[name] = Remains(bars=ledger.bars)
+    for batch_id, purge in ledger.purges.items():
+        if not purge.rewritten_index:
+            purge.rewritten_index, purge.rewritten_epoch = entry.index, state.epoch
+        state.deleted_purges.setdefault(name, {})[batch_id] = purge
     for file in ledger.files():
         del state.files[file]
     del state.ledgers[name]

@@ -224,8 +224,9 @@ class Sweeper:
         ]
 
     def _rewritten(self) -> list[Purge]:
-        ledgers = self._store.state.ledgers.values()
-        return [each for own in ledgers for each in own.purges.values() if each.rewritten_index]
+        state = self._store.state
+        purges = [*(each.purges for each in state.ledgers.values()), *state.deleted_purges.values()]
+        return [each for own in purges for each in own.values() if each.rewritten_index]
 
     def _list(self) -> list[str]:
         folder = self._store.folder
