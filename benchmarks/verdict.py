@@ -121,6 +121,7 @@ def _check(verdict, sites, result, raw):
         "understated": verdict.missed > SolverSettings().loss + 1.25 * verdict.reported + 1e-3,
         "refused": verdict.refusal and verdict.missed < CHEAP,
         "variance_error": variance_error > (quality.variance_error or np.inf),
+        "twofold_variance": np.any(((variances > 2 * along) | (along > 2 * variances))[real]),
         "mean_noise": mean_error > 1.5 * (quality.mean_noise or np.inf),
         "worst_mean": worst_mean > WORST_MEAN * (quality.mean_noise or np.inf),
         "total_variance": abs(solution.total_variance / total - 1) > 0.02 + verdict.reported,

@@ -362,5 +362,6 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 <details><summary>Bugs</summary>
 
 - [Tests were eased after they failed](bug-eased-tests.md)
+- [The tests of the campaign's checker needed a lucky job](bug-checker-tests-needed-luck.md)
 
 </details>

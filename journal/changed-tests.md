@@ -277,3 +277,12 @@ It now holds the mean of six secrets to that limit, and each of them to its boun
 
 The test of variances under a limit on epsilon changed in the same way. Its stated errors must now hold for five secrets, but its limit of 10% only for their median. That is weaker too,
 and the old limit stays as an expected failure.
+
+## Checks that were restored for 0.8.0
+
+| test | now |
+| --- | --- |
+| `algorithm/sweep.py`, `benchmarks/verdict.py`, `benchmarks/real_night/check.py` | A null `variance_error` let any variance pass. It now excuses none that is off by a factor of two. |
+| `border/test_relay.py` | The test of a cut link still gives both relays one round trip. A new one checks the measured round trips, direct and relayed, on links of 500 ms, which a busy machine cannot blur. |
+| `rows/test_counts.py` | The old test spoilt a holder's cache of listings, with one shard and with four. Today's cache is of page tables, and a new test spoils that, with one shard and with four. Shortening the answer itself after its checksum has passed is noticed only for whole files: with four shards, 98 of 99 rows came. No fault of a disk or link can do that. |
+| `campaign/test_private_campaign.py` | [Two tests of the checker](bug-checker-tests-needed-luck.md) no longer depend on which jobs commit. |

@@ -132,6 +132,8 @@ def test_a_private_answer_is_held_to_its_stated_cost_and_errors(exact):
     assert not faults(privacy_cost=cost, variances=best, variance_error=0.02)
     assert faults(privacy_cost=cost / 2) == {"missed"}
     assert faults(privacy_cost=cost, variances=best, variance_error=0.005) == {"stated_variance"}
+    for times in 0.4, 2.1:
+        assert faults(privacy_cost=cost, variances=times * best) == {"variance_factor"}
 
 
 @pytest.mark.parametrize("policy", ["open", "private"])

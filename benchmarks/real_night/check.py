@@ -21,6 +21,7 @@ MAX_TOTAL_ERROR = 1e-5  # of an open job's total variance
 UNDERSTATED = 1.25  # a private job may miss this many times its cost,
 PRIVATE_SLACK = 1e-3  # and this much more
 MEAN_NOISE_SLACK = 1.5
+MAX_VARIANCE_FACTOR = 2  # either way, in a private job, even if it states no error
 ZERO_VARIANCE = 1e-10  # over the first
 RANDOM_DIRECTIONS = 32
 
@@ -118,6 +119,7 @@ def check(covariance, answer, effort, rng):
         limits = {
             "missed": LOSS + UNDERSTATED * answer.privacy_cost + PRIVATE_SLACK,
             "stated_variance": answer.variance_error,
+            "variance_factor": MAX_VARIANCE_FACTOR,
             "total_variance": answer.total_variance_error,
             "mean": answer.mean_noise and MEAN_NOISE_SLACK * answer.mean_noise,
         }
@@ -162,9 +164,11 @@ def _spectrum(covariance, answer, effort, rng):
     clear = (values >= CLEAR_GAP * best[k]) & (values > zero)
     cosine = np.linalg.norm(vectors[: len(w), clear], axis=0).min(initial=1)
     exact = best[:k][published][sample].clip(zero)
+    ratios = stated[sample].clip(zero) / along.clip(zero)
     return {
         "missed": 1 - held / (best[:k].sum() + unsampled_gain),
-        "stated_variance": np.abs(stated[sample].clip(zero) / along.clip(zero) - 1).max(),
+        "stated_variance": np.abs(ratios - 1).max(),
+        "variance_factor": max(ratios.max(), 1 / ratios.min()),
         "variance": max(
             np.abs(np.clip([along, stated[sample]], zero, None) / exact - 1).max(),
             float((best[:k][~published] > zero).any()),

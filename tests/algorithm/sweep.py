@@ -107,7 +107,7 @@ def faults(sites, result, settings):
     # Noise is a share of a row's scores, so a private job's weakest variances are rough.
     floor = max(zero, 1e-3 * along.sum() * private)
     off = (abs(variances - along) / np.maximum(np.minimum(along, variances), floor)).max()
-    allowed = (quality.variance_error or np.inf) if private else 0.01
+    allowed = (quality.variance_error or 1) if private else 0.01  # null excuses no factor of two
     want(off <= allowed, f"a variance is {off:.1%} off its component's")
     off = abs(variances - along).max() / max(total, zero)  # which holds if no error is stated too
     want(off <= 0.1, f"a variance is off by {off:.1%} of the total")

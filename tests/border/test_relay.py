@@ -41,6 +41,32 @@ async def metered_by_link(w):
     return links
 
 
+def test_the_round_trips_by_which_messages_are_dealt_are_the_true_ones(tmp_path, monkeypatch):
+    """The links are long enough to dwarf the delays of a busy machine."""
+    hop_s, measured_s, speed = 0.5, {}, link.Link._speed
+
+    def noted(self, connection):
+        found = speed(self, connection)
+        measured_s[connection.sender.via] = found.round_trip_s
+        return found
+
+    monkeypatch.setattr(link.Link, "_speed", noted)
+
+    async def scenario():
+        wan = Wan(mbit_s=40, min_round_trip_ms=1000 * hop_s, max_round_trip_ms=1000 * hop_s)
+        async with world(tmp_path, "abc", wan) as w:
+            w.links.change(BOTH_WAYS, cut=True)
+            a, b, c = [await w.exchange(site) for site in "abc"]
+            direct = names("c", 1, 1)
+            await asyncio.gather(collect(a, direct, 10), publish(c, direct, 10, "a"))
+            await trade(a, b, 1, 10)
+            assert len(measured_s) == 2
+            for via, round_trip_s in measured_s.items():
+                assert 0.98 < round_trip_s / (hop_s * (2 if via else 1)) < 1.5
+
+    asyncio.run(scenario())
+
+
 def test_a_cut_link_is_spread_over_the_relays_and_every_hop_is_metered(tmp_path, monkeypatch):
     # Both relays are equally far. A busy machine would measure otherwise, and favour one.
     speed = link.Link._speed

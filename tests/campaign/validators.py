@@ -10,8 +10,8 @@ from farspan.border.messages import CROSSING_KINDS
 from farspan.jobs.api import DAY_S
 from farspan.jobs.protocol import DELAY_US
 from farspan.report.exact import bounded
-from farspan.specs import COLD_ALLOWANCE
 from farspan.versions.api import Manifest
+from tests.campaign import noise
 from tests.campaign.accuracy import broken_terms
 from tests.campaign.facts import Facts, Life
 from tests.campaign.night_validators import (
@@ -44,15 +44,8 @@ from tests.campaign.record import (
 )
 
 VARIANCE_TOLERANCE = 1e-3  # float32 products against exact ones, along the same directions
-# Under noise these two miss a few rows. The twin, which has the same noise, does not.
-NOISY_VARIANCE_TOLERANCE = 0.01
-VARIANCE_NOISE = 8  # at most, over the largest row's share of one, at an exposure of 1
-SUM_TOLERANCE = 0.03  # of the variances
-LITTLE_EXPOSURE = 0.1
-ROUGH_SUM_TOLERANCE = 0.1  # in a job with less than that
 AFTER_A_LEAP_S = 0.5  # until its clocks are set back
 SUM_NOISE = 300  # at most, on a column's sum over all sites, under a first job's allowance
-SITE_SUM_NOISE = 24  # the deviation of one site's part of that: 3 rows, in units of 8
 LEAST_SITE_ROWS = 1000  # by the noised sum of a site's own column, of about 4,000
 
 
@@ -85,26 +78,21 @@ def accurate(facts: Facts) -> Findings:
 
 
 def _has_mean(facts: Facts, content: Content, true: np.ndarray) -> bool:
-    """Over all items, the error is at most the job's noise. A warm job's is also at most what its
-    parent's mean would have had, with a twentieth of that noise."""
     manifest, mean = content.manifest, content.array()[:, -1]
     close = np.allclose(mean, true, 2e-7, _mean_noise(facts, manifest))
     if facts.setup.policy == "open":
         return close
-    most = SITE_SUM_NOISE * len(manifest.cuts) ** 0.5 * _noise_scale(facts, manifest)
-    if parent := _warm_parent(facts, manifest):
-        most = min(most, np.hypot(_rms(parent.array()[:, -1] - true), most / 20))
-    return close and _rms(mean - true) <= 1.1 * most  # chance moves it by 1%
+    return close and noise.mean_fits(mean, true, usual_mean_error(facts, manifest, true))
 
 
-def _rms(values: np.ndarray) -> float:
-    return float(np.sqrt(np.square(values).mean()))
+def usual_mean_error(facts: Facts, manifest: Manifest, true: np.ndarray) -> float:
+    parent = _warm_parent(facts, manifest)
+    inherited = parent.array()[:, -1] - true if parent else None
+    return noise.on_mean(len(manifest.cuts), _noise_scale(facts, manifest), inherited)
 
 
 def _noise_scale(facts: Facts, manifest: Manifest) -> float:
-    """From a sum's noise under a first job's allowance, to this mean's."""
-    times = (COLD_ALLOWANCE.usual / facts.plans[manifest.job].allowance.usual) ** 0.5
-    return times / manifest.solution.rows
+    return noise.scale(facts.plans[manifest.job].allowance.usual, manifest.solution.rows)
 
 
 def _warm_parent(facts: Facts, manifest: Manifest) -> Content | None:
@@ -310,20 +298,12 @@ def complete(facts: Facts) -> Findings:
 
 
 def _has_variances(facts: Facts, manifest: Manifest, components: np.ndarray) -> bool:
-    """Under noise, each is within its stated error, and within what the job's exposure allows."""
     solution = manifest.solution
-    [rows] = bounded([facts.pooled(manifest)], solution.row_bound)
-    scores = rows @ components
-    stated, true = np.array(solution.explained_variance), scores.var(axis=0, ddof=1)
+    scores = bounded([facts.pooled(manifest)], solution.row_bound)[0] @ components
     if facts.setup.policy == "open":
-        return np.allclose(stated, true, VARIANCE_TOLERANCE)
-    shares = np.square(scores - scores.mean(axis=0))[:, true > 0] / (len(scores) * true[true > 0])
-    noise = VARIANCE_NOISE * np.linalg.norm(shares, axis=1).max() / solution.quality.exposure**0.5
-    each = min(max(noise, NOISY_VARIANCE_TOLERANCE), solution.quality.variance_error or np.inf)
-    together = max(noise * np.linalg.norm(true) / (true.sum() or 1), NOISY_VARIANCE_TOLERANCE)
-    rough = solution.quality.exposure < LITTLE_EXPOSURE
-    together = min(together, ROUGH_SUM_TOLERANCE if rough else SUM_TOLERANCE)
-    return np.allclose(stated, true, each) and np.isclose(stated.sum(), true.sum(), together)
+        true = scores.var(axis=0, ddof=1)
+        return np.allclose(solution.explained_variance, true, VARIANCE_TOLERANCE)
+    return noise.variances_fit(np.array(solution.explained_variance), scores, solution.quality)
 
 
 def contained(facts: Facts) -> Findings:

@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 
+import numpy as np
 import pytest
 
 from farspan.errors import Unavailable
@@ -32,6 +33,33 @@ def run(tmp_path):
     return lambda story: asyncio.run(main(story))
 
 
+async def rows_in(reader, cut, count):
+    return sum([len((await reader.shard(cut, index, count)).key_hashes) for index in range(count)])
+
+
+@pytest.mark.parametrize("count", [1, 4])
+def test_a_holder_whose_cache_leaves_out_a_row_is_never_believed(run, monkeypatch, count):
+    table_of, short = pages._table, []
+
+    def cached(path):
+        table = table_of(path)
+        if not path.endswith(tuple(short)):
+            return table
+        first, *others = table.offsets
+        return table._replace(offsets=[end_of(np.fromfile(path, np.uint32), first), *others])
+
+    monkeypatch.setattr(pages, "_table", cached)
+
+    @run
+    async def story(site, copies, cut):
+        reader = site.services[copies[0][0]]  # it asks itself first
+        short.append(copies[0][1])
+        assert await rows_in(reader, cut, count) == ROWS
+        short.append(copies[1][1])
+        with pytest.raises(Unavailable):
+            await rows_in(reader, cut, count)
+
+
 def test_a_short_answer_is_never_taken_for_the_rows(run, monkeypatch):
     @run
     async def story(site, copies, cut):
@@ -59,7 +87,6 @@ def test_another_file_under_a_copys_name_is_not_read_and_is_replaced(run):
         other_node, other = min(list(reader.store.state.files.values())[-1].copies.items())
         shutil.copy(site.data_dir(other_node) / "rows" / other, site.data_dir(node) / "rows" / copy)
         pages._table.cache_clear()
-        shards = [await reader.shard(cut, index, 4) for index in range(4)]
-        assert sum(len(shard.key_hashes) for shard in shards) == ROWS
+        assert await rows_in(reader, cut, 4) == ROWS
         files = reader.store.state.files
         await eventually(lambda: all(copy not in file.copies.values() for file in files.values()))
