@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from farspan.algorithm.agreement import check_agreement
 from farspan.algorithm.columns import Columns
 from farspan.algorithm.job import Job, Shard, Source
 from farspan.algorithm.lasting import Lasting, Raw
@@ -16,6 +17,7 @@ from farspan.algorithm.pooling import Pooling
 from farspan.algorithm.rows import Rows
 from farspan.arrays import Array
 from farspan.codec.exact import pack
+from farspan.concurrency import both
 from farspan.dataflow.homes import at_home
 from farspan.dataflow.messages import note
 from farspan.dataflow.parts import Parts, on_every_node
@@ -82,7 +84,8 @@ class Snapshot:
 
         guess = lasting.likely_shards if lasting else shard_count(*self._source.size_bound, columns)
         by_node = on_every_node(site, "facts", lambda count: shards(count).own_facts())
-        (facts,) = (await note(site, "size", 0, measure)).arrays(("i8", 5))
+        measured, _ = await both(note(site, "size", 0, measure), self._agree())
+        (facts,) = measured.arrays(("i8", 5))
         count = shard_count(int(facts[0]), int(facts[1]), columns)
         if count != guess:
             shards(guess).tiles.drop()
@@ -93,6 +96,11 @@ class Snapshot:
         self._has_counts = bool(facts[2] < count)
         kind = self._task_bytes(count), not others, not doubles
         return Matrix(site, self._layout, "rows", tiles, *kind), facts[:2]
+
+    async def _agree(self) -> None:
+        """It takes a crossing, so it runs while the rows are read."""
+        if self._job.is_private:
+            await check_agreement(self._site, self._job, self._source)
 
     def _shards(self, count: int) -> _Shards:
         site, lasting, name = self._site, self._lasting, f"tiles of {count} shards"

@@ -141,9 +141,13 @@ class Budget:
     def snapshot(
         self, model: ModelSpec, settings: SolverSettings, start: int | None, cut: Cut
     ) -> bytes:
-        """The same only in a repeat of the job. A rehearsal's bits depend on the rows alone."""
-        rehearsal = self._host.config.rehearsal_seed is not None
-        return b"" if rehearsal else self._purpose(model, settings, start, cut).identity
+        """The same only in a repeat of the job. A rehearsal's bits depend on the rows alone.
+
+        The site's keys follow from it, so it may hold only what the site log has fixed for the job.
+        """
+        if self._host.config.rehearsal_seed is not None:
+            return b""
+        return Purpose.of(model, settings, start, self._rows_in(cut)).identity
 
     async def note(self, model: ModelSpec, bounded: Bounded) -> None:
         await self._table.propose(Note(model.dataset, model.name, bounded))
@@ -183,12 +187,15 @@ class Budget:
     def _purpose(
         self, model: ModelSpec, settings: SolverSettings, start: int | None, cut: Cut
     ) -> Purpose:
-        ledger, config = self._ledger(model.dataset, cut), self._host.config
-        without = self._rows.store.state.ledger(model.dataset).quarantined(cut.cutoff_us)
-        rows = cut.index, cut.columns, ledger.window, sorted(without)
-        site = config.policy, sorted(config.sites), self._host.log.arithmetic()
+        ledger = self._ledger(model.dataset, cut)
+        site = self._host.config.policy, self._host.log.arithmetic()
         terms = self._limits, ledger.renewal, ledger.own.shared
-        return Purpose.of(model, settings, start, (rows, site), terms)
+        return Purpose.of(model, settings, start, (self._rows_in(cut), site), terms)
+
+    def _rows_in(self, cut: Cut) -> object:
+        """Tells a cut's rows from any others, at a node whose log has come as far as the cut."""
+        without = self._rows.store.state.ledger(cut.dataset).quarantined(cut.cutoff_us)
+        return cut.index, cut.columns, cut.first_day, sorted(without)
 
     def _named(self, cut: Cut, error: Refused) -> Refused:
         return Refused(f"site {self._host.config.site}, dataset {cut.dataset}: {error}")

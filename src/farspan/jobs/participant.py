@@ -447,6 +447,7 @@ class Participant:
             settings=definition.request.settings,
             columns=plan.columns,
             cut=cut,
+            arithmetic=definition.arithmetic,
             parent=definition.parent,
             warm=self._site.starts_from(definition.request, definition.parent),
             allowance=plan.allowance,

@@ -60,6 +60,7 @@ class Attempts:
         self._stragglers = stragglers
         self._turns = turns
         self._guess_shards = likely_shards
+        self._log_index = host.log.applied_index
         self._likely_shards = 0
         self._lags = Lags()
         self._slow: dict[str, Slowness] = {}  # as the present attempt was planned
@@ -116,6 +117,7 @@ class Attempts:
             assignment = Assignment(
                 order=self._order,
                 policy=policy,
+                log_index=self._log_index,
                 attempt=secrets.randbits(62),
                 leader=leader,
                 size_bound=self._rows.size_bound(self._order.cut),

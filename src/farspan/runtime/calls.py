@@ -16,6 +16,7 @@ class Assignment(Struct, frozen=True, kw_only=True):
 
     order: Order
     policy: bytes  # that the job began under at this site, as JSON
+    log_index: int  # by which the site log has the job, its cut and the site's secret
     attempt: int
     leader: str
     size_bound: tuple[int, int]  # of the snapshot's rows and entries

@@ -24,6 +24,7 @@ class Order(Struct, frozen=True, kw_only=True):
     settings: SolverSettings
     columns: int
     cut: Cut
+    arithmetic: str  # the fingerprint that the job was submitted under
     parent: int | None = None  # the version that signs and drift refer to
     warm: bool = False  # start from the parent
     allowance: Allowance = COLD_ALLOWANCE

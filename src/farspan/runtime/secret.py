@@ -20,11 +20,6 @@ class Secret:
             await self._table.propose(secrets.token_bytes(KEY_BYTES))
 
     @property
-    def known(self) -> bool:
-        """Whether this node's log has come as far as the secret."""
-        return bool(self._table.state)
-
-    @property
     def key(self) -> Key:
         """The same at all of the site's nodes."""
         if (seed := self._config.rehearsal_seed) is not None:

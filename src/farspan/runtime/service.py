@@ -15,6 +15,7 @@ from farspan.border.exchange import Exchange
 from farspan.concurrency import first_of
 from farspan.errors import FarspanError, NotFound, Refused, Unavailable
 from farspan.exposure.service import Budget
+from farspan.failpoints import failpoint
 from farspan.heap import release_above, release_freed_memory
 from farspan.kernels.device import Device
 from farspan.rows.service import RowService
@@ -184,8 +185,7 @@ class Engine:
             self._device,
             self._turns,
         )
-        arithmetic = self._host.log.arithmetic()
-        source = NodeSource(site, self._rows, self._versions, self.budget, arithmetic, timeline)
+        source = NodeSource(site, self._rows, self._versions, self.budget, timeline)
         if exchange is not None:
             source.payer = self.budget.payer(
                 order.job,
@@ -231,8 +231,8 @@ class Engine:
     async def _open(self, assignment: Assignment) -> bool:
         self.scratch.check()
         log = self._host.log
-        await log.until(lambda: log.caught_up and log.applied_index >= assignment.order.cut.index)
-        await log.until(lambda: self._secret.known)
+        failpoint("engine.before_join")
+        await log.until(lambda: log.caught_up and log.applied_index >= assignment.log_index)
         known = self._sites.get(assignment.order.job)
         if known is None or known.assignment.attempt != assignment.attempt:
             self._host.spawn(_follow(self._join(assignment, None, None)[1]()))

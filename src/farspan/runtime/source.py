@@ -25,11 +25,10 @@ class NodeSource:
         rows: RowService,
         versions: VersionService,
         budget: Budget,
-        arithmetic: str,
         timeline: Timeline | None,
     ) -> None:
         self.size_bound = site.assignment.size_bound
-        self.arithmetic = arithmetic
+        self.arithmetic = site.assignment.order.arithmetic
         self._order = order = site.assignment.order
         self._in_store = site.in_store
         self.snapshot = budget.snapshot(order.model, order.settings, order.start, order.cut)

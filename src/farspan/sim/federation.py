@@ -327,6 +327,10 @@ class Federation:
         for sender, receiver in ((node, other), (other, node)):
             self._set_levels(site, sender, {f"rpc.cut.{receiver}": float(parted)})
 
+    def lag(self, site: str, node: str, lagging: bool = True) -> None:
+        """Keep a node from applying its site log's new entries, though it still saves them."""
+        self._set_levels(site, node, {"sitelog.lagging": float(lagging)})
+
     def _select(self, site: str, node: str | None) -> list[str]:
         nodes = self.nodes(site)
         if node is None or node in nodes:

@@ -11,6 +11,7 @@ from random import Random
 from farspan.concurrency import Wakeup, wait_at_most
 from farspan.config import NodeConfig
 from farspan.errors import Unavailable
+from farspan.failpoints import level
 from farspan.sitelog.core import TERM_TAG_BITS, Core
 from farspan.sitelog.journal import Journal, origin
 from farspan.sitelog.keepers import first_roster
@@ -125,6 +126,8 @@ class Replica:
         self.stepped.fire()
 
     def _apply(self, until_s: float) -> None:
+        if level("sitelog.lagging"):
+            return
         try:
             for index, outcome in self.machine.catch_up(self.core.journal):
                 self.on_outcome(index, outcome)
