@@ -250,6 +250,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A signal could cost `fit` its earlier result, or go unheeded](bug-signals-during-fit.md)
 - [A waiting job named the wrong site](bug-wrong-site-named.md)
 - [Private nights failed with "internal error (TypeError)"](bug-numpy-in-a-manifest.md)
+- [One node's masks did not cancel, and the job summed garbage](bug-masks-that-did-not-cancel.md)
 
 </details>
 
