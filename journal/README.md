@@ -165,6 +165,12 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A read after a receipt could miss that write](bug-stale-read-after-a-receipt.md)
 - [A late night replaced a later one, unless its date had dashes](bug-late-night-of-another-spelling.md)
 - [`nightly` sealed nights that it had not seen, and not those in a store](bug-night-sealed-unseen.md)
+- [A correction could drop or overwrite another load](bug-correction-dropped-another-load.md)
+- [Half of a history could count, for a while or for good](bug-half-a-history.md)
+- [A label could count before all its loads had committed](bug-label-counted-early.md)
+- [A pair and its reverse often had the same fingerprint](bug-reversed-pair-had-the-same-fingerprint.md)
+- [A second matrix silently replaced the first one's rows](bug-second-matrix-replaced-the-first.md)
+- [A history is one load](whole-histories.md)
 
 </details>
 

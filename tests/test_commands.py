@@ -80,7 +80,7 @@ def test_a_changed_limit_holds_the_next_version_back_and_fails_the_wait(farspan,
     client, night = Client(federation.connect(federation.sites[0])), ("--id", "night", "--renew")
     client.ingest("gated", matrix(RECIPE, 0)[:500])
     farspan("job", "submit", "gated", *night, "--wait")
-    client.ingest("gated", matrix(RECIPE, 0))
+    client.ingest("gated", matrix(RECIPE, 0), same_users=True)
     said = farspan("job", "submit", "gated", *night, "--wait", code=4)
     assert "version 2 is held back" in said and "version promote gated --version 2" in said
     for choice in "promote", "rollback":  # either settles it
@@ -94,7 +94,7 @@ def test_nobody_is_told_to_promote_a_version_that_a_later_one_has_superseded(far
     client = Client(federation.connect(federation.sites[0]))
     client.ingest("passed", matrix(RECIPE, 0)[:500])
     farspan("job", "submit", "passed", "--wait")
-    client.ingest("passed", matrix(RECIPE, 0))
+    client.ingest("passed", matrix(RECIPE, 0), same_users=True)
     farspan("job", "submit", "passed", "--id", "held", "--wait", code=4)
     farspan("model", "set", "passed", "--max-row-change", "none")
     farspan("job", "submit", "passed", "--id", "overtaken", "--seal", "late")

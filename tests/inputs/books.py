@@ -38,6 +38,7 @@ class Write:
     run: Run
     lines: list  # that still count
     rows: int  # when it committed
+    first: int  # the number of writes before it began
 
 
 @dataclass(eq=False)
@@ -104,7 +105,7 @@ class Books:
             write.lines = [] if write.run.day == run.day else write.lines
         day = run.day or run.as_of or date.min
         lines = [line for line in run.lines if self.bars.get(line[0], date.min) <= day]
-        load.write = Write(run, lines, len({user for user, _, _ in lines}))
+        load.write = Write(run, lines, len({user for user, _, _ in lines}), load.first)
         self.writes.append(load.write)
         self.open = {
             key: other
@@ -123,9 +124,10 @@ class Books:
         if not run.correct:
             return Refusal.ALWAYS
         place = next(at for at, write in enumerate(self.writes) if write is corrected)
+        place = corrected.first if corrected.run.full else place
         rivals = self.writes if run.day else self.writes[place:]
         others = [w for w in rivals if w.run.day == run.day and w.run.load_id != run.load_id]
-        if corrected.lines and not run.full and any(write.lines for write in others):
+        if (corrected.lines or run.full) and any(write.lines for write in others):
             return Refusal.ALWAYS
         return Refusal.MAYBE if others else Refusal.NEVER
 

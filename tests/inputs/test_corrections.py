@@ -1,8 +1,12 @@
 """A correction takes the place of its id's lines at once, and undoes no other load."""
 
+from contextlib import nullcontext
+from itertools import pairwise
+
 import pytest
 
 from farspan.errors import Conflict, NotReady
+from farspan.inputs.staging import Staged
 from farspan.rows.batch import Batch
 from tests.inputs.site import LINES, OTHER, TODAY, USERS, YESTERDAY, with_and_without_days, without
 from tests.rows.support import disks_with
@@ -161,3 +165,69 @@ def test_an_export_of_only_erased_users_can_be_corrected_twice(site):
     site.erase_now("nobody")
     site.load([("bo", "b", 3)], **NIGHT)
     site.check([("bo", "b", 3), before[1]])
+
+
+@with_and_without_days
+@pytest.mark.parametrize("full", [False, True])
+@pytest.mark.parametrize("first", [[], [("gone", "a", 1)]], ids=["empty", "erased"])
+def test_that_of_a_load_without_rows_undoes_no_later_load(site, day, full, first):
+    site.declare(day)
+    site.client.erase("d", ["gone"])
+    site.load(first, day=day, **NIGHT), site.load(OTHER[:9], day=day)
+    with pytest.raises(Conflict, match="cannot be corrected"):
+        site.load(LINES, day=day, full=full, **NIGHT)
+    site.check(OTHER[:9])
+
+
+@pytest.mark.parametrize("user", ["u0", "app"])
+def test_a_late_export_may_share_its_day_but_no_user(site, gate, user):
+    site.declare(TODAY)
+    site.load([], day=TODAY, seal="night", **NIGHT)
+    gate.before("commit", lambda: site.load([(user, "c", 9)], day=TODAY))
+    with pytest.raises(Conflict, match="rows of its users") if user in USERS else nullcontext():
+        site.load(LINES, day=TODAY, **NIGHT)
+    lines = [(user, "c", 9)] + LINES * (user not in USERS)
+    site.check(lines, site.cut(site.sealed("night").time_us))
+    assert all(load.committed for load in site.client.loads("d"))
+
+
+@with_and_without_days
+def test_that_of_a_full_load_drops_no_load_that_overlapped_it(site, gate, day):
+    site.declare(day)
+    gate.before("commit", lambda: site.load([("new", "a", 1)], day=day))
+    site.load(OTHER[:9], day=day, full=True, **NIGHT)
+    with pytest.raises(Conflict, match="cannot be corrected"):
+        site.load(LINES, day=day, full=True, **NIGHT)
+    site.check([*OTHER[:9], ("new", "a", 1)])
+
+
+def test_it_does_not_stop_a_full_load_of_its_day(site, gate):
+    site.declare(TODAY)
+    site.load([("wrong", "a", 1)], day=TODAY, **NIGHT)
+    gate.before("commit", lambda: site.load([("right", "a", 1)], day=TODAY, **NIGHT))
+    site.load(OTHER[:9], day=TODAY, full=True)
+    site.check([*OTHER[:9], ("right", "a", 1)])
+
+
+def test_a_load_that_was_taken_back_no_longer_shares_its_day(site):
+    site.declare(TODAY)
+    for load_id, lines in ("a", LINES[:3]), ("a", []), ("b", LINES[:5]), ("b", OTHER[:2]):
+        site.load(lines, day=TODAY, load_id=load_id, correct=True)
+    site.check(OTHER[:2])
+
+
+def test_a_pair_that_is_turned_round_is_another_line(site):
+    names = list("abcdefgh")
+    site.client.create_dataset("d", items=names)
+    for a, b in pairwise(names):
+        site.load([(a, b, 1)], **NIGHT), site.load([(b, a, 1)], **NIGHT)
+        site.check([(b, a, 1)])
+
+
+def test_a_load_without_a_checksum_is_still_known_by_its_lines(site, monkeypatch):
+    site.declare()
+    with monkeypatch.context() as earlier_release:
+        earlier_release.setattr(Staged, "checksum", "")
+        site.load(LINES, op="add", **NIGHT)
+    assert not site.load(LINES, op="add", **NIGHT).corrected
+    site.check(LINES)

@@ -1,4 +1,4 @@
-"""A history is split by a column of times into one load for each day."""
+"""A history is split by a column of times into days, which commit together."""
 
 from datetime import UTC, date, datetime, timedelta, timezone
 
@@ -7,9 +7,11 @@ import pyarrow.parquet as pq
 import pytest
 
 from farspan.client.history import ingest_any, ingest_history
-from farspan.errors import BadInput, Conflict
+from farspan.errors import BadInput, Conflict, NotReady
 from farspan.inputs.days import days_of
+from farspan.rows.writing import loads
 from tests.inputs.site import TODAY, Died, ago, table
+from tests.rows.support import destroy
 
 LINES = [(f"u{n % 40}", "abc"[n % 3], n % 4 + 1, ago(n % 7)) for n in range(420)]
 KEPT = [line[:3] for line in LINES if line[3] >= ago(5)]
@@ -70,14 +72,19 @@ def test_each_day_of_the_window_gets_its_lines(site, tmp_path, form):
     site.check([("u0", "a", 9), *(x[:3] for x in LINES if ago(5) <= x[3] != ago(2))])
 
 
-def test_a_rerun_adds_nothing_twice_and_seals_only_at_the_end(site, gate):
+def test_a_rerun_adds_nothing_twice_and_seals_only_at_the_end(site):
+    def die_halfway(stage, share):
+        if (stage, share) == ("saving", 0.5):
+            raise Died
+
     site.declare(TODAY)
     options = {"op": "add", "load_id": "h", "seal": "all"}
-    gate.before("commit", lambda: gate.before("begun", lambda: setattr(gate, "_dead", True)))
-    gate.die_before("never", load, site, history(LINES), **options)
-    assert site.client.holdings("d").days == [ago(5)] and not site.sealed("all")
-    for _ in range(2):
-        load(site, history(LINES), **options)
+    with pytest.raises(Died):
+        load(site, history(LINES), on_progress=die_halfway, **options)
+    assert not site.client.holdings("d").days and not site.sealed("all")
+    for days_found in 3, 6:
+        days = load(site, history(LINES), **options).loads
+        assert sum(day.batches_found == day.batches for day in days) == days_found
         site.check(KEPT)
 
 
@@ -162,3 +169,92 @@ def test_a_history_needs_a_window_and_some_line_in_it(site):
     site.client.create_dataset("plain", items=["a", "b", "c"])
     with pytest.raises(BadInput, match="without a window"):
         ingest_history(site.connection, "plain", history(LINES), day_column="at")
+
+
+def test_a_correction_that_one_day_refuses_changes_no_day(site):
+    def night(name, lines):
+        load(site, history(lines), op="add", load_id=name, seal=name, correct=True)
+
+    site.declare(TODAY)
+    night("monday", [("u", "a", 1, ago(2)), ("u", "a", 10, ago(1))])
+    night("tuesday", [("u", "b", 1, ago(1)), ("u", "b", 10, TODAY)])
+    before = site.client.loads("d"), site.sealed("monday")
+    with pytest.raises(Conflict, match="cannot be corrected"):
+        night("monday", [("u", "a", 2, ago(2)), ("u", "a", 20, ago(1))])
+    assert (site.client.loads("d"), site.sealed("monday")) == before
+    site.check([("u", "a", 11), ("u", "b", 11)])
+    night("monday", [("u", "a", 2, ago(2)), ("u", "a", 10, ago(1)), ("u", "a", 100, TODAY)])
+    site.check([("u", "a", 112), ("u", "b", 11)])
+
+
+@pytest.mark.parametrize("first", [[], [("u", "a", 1, ago(1))]])
+@pytest.mark.parametrize("op", ["add", "replace"])
+def test_a_day_that_a_history_lacked_is_a_correction_too(site, first, op):
+    site.declare(TODAY)
+    load(site, history(first), load_id="h", op=op)
+    more = history([*first, ("u", "a", 5, ago(2))])
+    with pytest.raises(Conflict, match="had other lines"):
+        load(site, more, load_id="h", op=op)
+    site.load(later := [("u", "b", 1)], day=ago(2))
+    with pytest.raises(Conflict, match="cannot be corrected"):
+        load(site, more, load_id="h", correct=True)
+    site.check([line[:3] for line in first] + later)
+
+
+@pytest.mark.parametrize(("when", "error"), [("reading", NotReady), ("saving", Conflict)])
+def test_a_slower_run_does_not_bring_back_a_day_that_was_taken_out(site, when, error):
+    night = {"op": "add", "load_id": "h", "seal": "h", "correct": True}
+    good = [("u", "a", 1, ago(2)), ("u", "b", 1, ago(1))]
+    newer = [history(good)]
+
+    def overtake(stage, share):
+        while stage == when and newer:
+            load(site, newer.pop(), **night)
+
+    site.declare(TODAY)
+    with pytest.raises(error, match="another run"):
+        load(site, history([*good, ("bad", "a", 1, TODAY)]), on_progress=overtake, **night)
+    site.check([line[:3] for line in good], site.cut(site.sealed("h").time_us))
+
+
+def test_a_correction_finds_days_that_the_list_of_loads_no_longer_shows(site, monkeypatch):
+    monkeypatch.setattr(loads, "LISTED_LOADS", 2)
+    site.declare(TODAY)
+    load(site, history([("bad", "a", 1, ago(2)), ("u", "a", 1, ago(1))]), load_id="h")
+    for user in "xy":
+        site.load([(user, "a", 1)], day=TODAY)
+    load(site, history([("u", "a", 2, ago(1))]), load_id="h", correct=True)
+    site.check([("u", "a", 2), ("x", "a", 1), ("y", "a", 1)])
+
+
+def test_two_histories_without_ids_each_hold_their_label(site):
+    def meanwhile(stage, share):
+        if (stage, share) == ("saving", 0.5):
+            assert load(site, history([("app", "a", 1, TODAY)]), seal="all").seal_held
+            site.check([("app", "a", 1)])
+
+    site.declare(TODAY)
+    load(site, history(LINES), seal="all", on_progress=meanwhile)
+    site.check([*KEPT, ("app", "a", 1)], site.cut(site.sealed("all").time_us))
+
+
+def test_a_rerun_repairs_days_that_have_the_same_rows(site):
+    site.declare(TODAY)
+    lines = history([("u", "a", 1, ago(days)) for days in range(3)])
+    load(site, lines, load_id="h")
+    for name in list(site.ledger.segments)[:2]:
+        destroy(site.nodes, site.service.store.state.files[name])
+    site.until(lambda: site.service.holdings("d").unreadable == 2)
+    assert site.client.holdings("d").loads_to_send == [f"h@{ago(2)}", f"h@{ago(1)}"]
+    load(site, lines, load_id="h")
+    site.check([("u", "a", 3)])
+
+
+def test_a_rerun_finishes_a_history_that_an_earlier_loader_left_half_saved(site, gate):
+    site.declare(TODAY)
+    stand_in = {"op": "add", "load_id": "h@seal0a1b2c", "seal": "all", "day": TODAY}
+    gate.die_before("begun", site.load, [], **stand_in)
+    first = [line[:3] for line in LINES if line[3] == ago(5)]
+    site.load(first, op="add", load_id=f"h@{ago(5)}", day=ago(5))
+    assert not load(site, history(LINES), op="add", load_id="h", seal="all").seal_held
+    site.check(KEPT, site.cut(site.sealed("all").time_us))

@@ -125,3 +125,13 @@ def test_a_late_night_does_not_replace_a_later_one(site, tmp_path):
 def test_a_window_takes_a_date_without_dashes(site, tmp_path):
     site.declare(TODAY)
     assert run_night(site, tmp_path, f"{TODAY:%Y%m%d}", [("ann", "a", 2)]).day == TODAY
+
+
+@pytest.mark.parametrize(("first", "second"), [("monday", "tuesday"), ("2026010502", "2026010503")])
+def test_a_night_that_was_empty_is_late_whatever_its_name(site, tmp_path, first, second):
+    site.declare()
+    assert not (run_night(site, tmp_path, first) or run_night(site, tmp_path, second))
+    run_night(site, tmp_path, second, later := [("ann", "a", 9)])
+    with pytest.raises(Conflict, match="have followed it"):
+        run_night(site, tmp_path, first, [("ann", "a", 2)])
+    site.check(later)

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from farspan.errors import BadInput, Conflict
+from farspan.rows.commands.loads import DropIdleLoads
 from tests.inputs.site import LINES, OTHER, TODAY, USERS, YESTERDAY, ago, with_and_without_days
 
 
@@ -134,3 +135,31 @@ def test_a_rerun_or_a_load_without_rows_seals_its_label(site):
     site.load(OTHER, load_id="x", seal="one"), site.load(OTHER, load_id="x", seal="two")
     assert not site.load([], seal="three").rows
     assert all(map(site.sealed, ["one", "two", "three"]))
+
+
+@pytest.mark.parametrize("full", [False, True])
+def test_a_load_without_the_label_does_not_free_it(site, gate, full):
+    site.declare()
+    gate.die_before("commit", site.load, LINES, load_id="web", seal="night")
+    site.load([("app", "a", 1)], seal="night"), site.load(LINES, full=full)
+    assert not site.sealed("night")
+    cut = site.cut(site.client.seal("d", "night").time_us)
+    site.check(LINES + [("app", "a", 1)] * (not full), cut)
+
+
+@pytest.mark.parametrize("end", ["idle", "stopped", "relabelled"])
+def test_a_label_waits_for_its_load_however_that_ended(site, gate, end):
+    web = {"load_id": "web", "full": True}
+    site.declare()
+    gate.die_before("commit", site.load, LINES, seal="night", **web)
+    site.load([("app", "a", 1)], load_id="app", seal="night")
+    if end == "idle":
+        site.call(site.service.store.table.propose(DropIdleLoads(0)))
+    elif end == "stopped":
+        site.load(OTHER[:3], full=True)
+    else:
+        gate.die_before("commit", site.load, LINES, seal="other", **web)
+    for load_id in "app", "shop":
+        assert site.load([("app", "a", 1)], load_id=load_id, seal="night").seal_held
+    site.load(LINES, **web)
+    assert site.sealed("night").time_us == site.client.loads("d", "web")[0].time_us

@@ -8,7 +8,7 @@ import pytest
 
 from farspan.errors import BadInput, Conflict, NotReady
 from farspan.rows.batch import Batch
-from farspan.rows.commands import batches, loads
+from farspan.rows.commands import batches, beginning
 from farspan.rows.storage import compaction
 from farspan.rows.storage.sweeper import Sweeper
 from tests.rows.support import (
@@ -120,7 +120,7 @@ def test_a_new_run_takes_the_place_of_an_open_load_unless_it_read_earlier(with_d
 
 
 def test_idle_loads_and_too_many_open_ones_are_dropped(with_dataset, monkeypatch):
-    monkeypatch.setattr(loads, "MAX_OPEN_LOADS", 2)
+    monkeypatch.setattr(beginning, "MAX_OPEN_LOADS", 2)
 
     @with_dataset
     async def story(site, rows):
@@ -262,9 +262,18 @@ def test_another_load_does_not_seal_a_label_whose_load_is_open(with_dataset):
 def test_a_load_that_sets_all_rows_of_an_open_one_ends_its_hold(with_dataset, batch, full):
     @with_dataset
     async def story(site, rows):
+        await rows.begin("d", request_for(MANY, full=full, seal="night"))
+        done = await run_load(rows, batch, id="anew", full=full, seal="night")
+        assert rows.sealed("d", "night").time_us == done.time_us
+
+
+def test_a_full_load_does_not_end_the_hold_of_one_that_may_yet_commit(with_dataset):
+    @with_dataset
+    async def story(site, rows):
         await rows.begin("d", request_for(MANY, seal="night"))
-        await run_load(rows, batch, id="anew", full=full, seal="night")
-        assert rows.sealed("d", "night")
+        await run_load(rows, one("ann"), id="anew", full=True, seal="night")
+        assert not rows.sealed("d", "night")
+        assert (await run_load(rows, MANY)).time_us == rows.sealed("d", "night").time_us
 
 
 def test_a_label_stays_unsealed_once_its_idle_load_is_dropped(with_dataset):

@@ -4,6 +4,7 @@ No node runs, and a file is only a name for a set of keys. Every entry is also a
 time, as after a change of leader, and to a copy of the table that has been through a checkpoint.
 """
 
+import math
 from datetime import date, timedelta
 from itertools import count
 from random import Random
@@ -16,11 +17,11 @@ from farspan.errors import FarspanError
 from farspan.rows.api import BUCKETS, Dataset, LoadRequest
 from farspan.rows.commands import Command, apply
 from farspan.rows.commands.batches import PutBatch, Saved, SealLabel, When
+from farspan.rows.commands.beginning import BeginLoad
 from farspan.rows.commands.cuts import Pin, Release
 from farspan.rows.commands.datasets import Declare
 from farspan.rows.commands.erasing import Erase, Readmit
 from farspan.rows.commands.loads import (
-    BeginLoad,
     CommitLoad,
     DropIdleLoads,
     SetReplaying,
@@ -46,8 +47,8 @@ encode = msgspec.msgpack.encode
 
 
 class Run:
-    def __init__(self, seed, window_days):
-        self.random, self.window_days = Random(seed), window_days
+    def __init__(self, seed, window_days, revised_from):
+        self.random, self.window_days, self.revised_from = Random(seed), window_days, revised_from
         self.state, self.index, self.names = State(), 0, count()
         self.keys_in, self.begun, self.pinned, self.seen = {}, {}, {}, set()
         # The model: who is erased or back from when, and the commits whose files count.
@@ -58,6 +59,11 @@ class Run:
     @property
     def ledger(self):
         return self.state.ledger("d")
+
+    @property
+    def revised(self):
+        """Whether the site has been upgraded from 0.7.0."""
+        return self.index >= self.revised_from
 
     def enter(self, command):
         """Returns the answer, or None if the entry is refused."""
@@ -117,7 +123,9 @@ class Run:
             seal=pick([None, "night"]),
             replay=pick([True, False]),
         )
-        load = self.enter(BeginLoad("d", 0, request, f"{self.index:x}", (TODAY, TODAY)))
+        load = self.enter(
+            BeginLoad("d", 0, request, f"{self.index:x}", (TODAY, TODAY), revised=self.revised)
+        )
         if load and not load.committed:
             self.begun.setdefault(load.ticket, (load, keys, self.index))
 
@@ -135,7 +143,7 @@ class Run:
         if self.random.random() < 0.3:
             return
         before = set(self.ledger.segments)
-        done = self.enter(CommitLoad("d", load.id, load.ticket, WHEN, NODES))
+        done = self.enter(CommitLoad("d", load.id, load.ticket, WHEN, NODES, revised=self.revised))
         files = set(self.ledger.segments) - before
         assert len(files) in (0, load.batches)
         if files:
@@ -212,9 +220,13 @@ class Run:
 
 @pytest.mark.parametrize("window_days", [None, 5])
 @pytest.mark.parametrize("seed", range(8))
-def test_random_entries_match_the_model(seed, window_days):
-    run = Run(seed, window_days)
+@pytest.mark.parametrize("revised_from", [0, 300, math.inf])
+def test_random_entries_match_the_model(seed, window_days, revised_from):
+    run = Run(seed, window_days, revised_from)
     steps = [run.begin, run.go_on, run.cut, run.upkeep, run.erase, run.readmit, run.put]
-    for _ in range(400):
+    kinds = {"committed", "corrected", "Conflict", "BadInput"}
+    for step in range(2000):
+        if step >= 400 and kinds <= run.seen:
+            break
         run.random.choices([*steps, run.lose_a_staged_file], [8, 8, 4, 3, 1, 1, 0.5, 0.5])[0]()
-    assert {"committed", "corrected", "Conflict", "BadInput"} <= run.seen
+    assert kinds <= run.seen

@@ -28,6 +28,10 @@ Full = Annotated[
     bool, Option("--full", help="Drop all rows that the load lacks (with --day, only that day's).")
 ]
 KeyPrefix = Annotated[str, Option(help="Put this text before every row's key.")]
+SameUsers = Annotated[
+    bool,
+    Option("--same-users", help="Let a matrix replace the stored rows that have its row numbers."),
+]
 Replay = Annotated[bool, Option("--replay", help="Repeat a load that a restore has lost.")]
 UNKNOWN_HELP = (
     "What to do with items outside the catalogue: refuse the load, skip their entries until "
@@ -69,6 +73,7 @@ def ingest_files(
         Option("--correct", help="Replace the earlier load of this --id."),
     ] = False,
     key_prefix: KeyPrefix = "",
+    same_users: SameUsers = False,
     seal: Annotated[
         str | None,
         Option(metavar="LABEL", help="Tell jobs waiting for LABEL that rows are complete."),
@@ -102,6 +107,7 @@ def ingest_files(
             seal=seal,
             replay=replay,
             key_prefix=key_prefix,
+            same_users=same_users,
             options=reading,
             unknown_items=unknown_items,
         )
@@ -125,8 +131,9 @@ def load(
         )
     if loaded.seal_held:
         note(
-            f"jobs still wait for {options['seal']}, since another load for it is open; "
-            f"`farspan rows loads {dataset}` shows it, and `farspan rows seal` seals without it"
+            f"jobs still wait for {options['seal']}, since another load for it has not committed; "
+            f"`farspan rows seal {dataset} {options['seal']}` seals without that load, and with "
+            "--if-whole, only names it"
         )
     return loaded
 

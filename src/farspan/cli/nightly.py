@@ -16,6 +16,7 @@ from farspan.cli.ingest import (
     Full,
     KeyPrefix,
     Replay,
+    SameUsers,
     describe,
     load,
 )
@@ -58,6 +59,7 @@ def nightly(
     any_day: AnyDay = False,
     full: Full = False,
     key_prefix: KeyPrefix = "",
+    same_users: SameUsers = False,
     replay: Replay = False,
     unknown_items: Annotated[
         UnknownItems | None, Option(help=f"{UNKNOWN_HELP} Default: add if allowed, else skip.")
@@ -95,6 +97,7 @@ def nightly(
             any_day=any_day,
             full=full,
             key_prefix=key_prefix,
+            same_users=same_users,
             replay=replay,
             options=reading,
         )

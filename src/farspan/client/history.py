@@ -1,7 +1,6 @@
-"""Loads a history into a dataset with a window, as one load for each day that its lines are of."""
+"""Loads a history: a table whose lines are of several days. All commit at once."""
 
 import mmap
-import secrets
 import tempfile
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
@@ -16,16 +15,16 @@ from msgspec import Struct, structs
 
 from farspan.client import loading
 from farspan.client.connection import Connection
-from farspan.client.loading import Loaded, OnProgress, Run
+from farspan.client.loading import Loaded, OnProgress, Run, Skipped
 from farspan.client.rows import RowsClient
-from farspan.errors import BadInput, Conflict
+from farspan.errors import BadInput
 from farspan.inputs.columns import Columns
 from farspan.inputs.entries import Entries, Source, reject
 from farspan.inputs.ids import as_texts, check_ids
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.sources import open_sources, readings
 from farspan.inputs.staging import Staged, checked_values
-from farspan.rows.api import Load
+from farspan.rows.api import DayLines, HistoryRequest
 from farspan.rows.batch import Op
 
 LINES = pa.schema({"user": pa.large_string(), "item": pa.large_string(), "value": pa.float64()})
@@ -48,9 +47,6 @@ def ingest_any(
     """A history if it has a `day_column`, and otherwise one load."""
     if day_column is not None:
         return ingest_history(connection, dataset, data, day_column=day_column, **options)
-    if options.get("day") and (load_id := options.get("load_id")):
-        days = _days_of(RowsClient(connection).loads(dataset), load_id)
-        _check_one_form(days, load_id, "with --day-column")
     return loading.ingest(connection, dataset, data, **options)
 
 
@@ -69,8 +65,8 @@ def ingest_history(
 ) -> History:
     """Like `loading.ingest`, for tables whose `day_column` has each line's date or time.
 
-    Every line is checked before any is sent. Then each day is a load, with the id `load_id@DAY`,
-    and `seal` waits for all. Lines of days that have left the window are counted, and left out.
+    All days commit together, or none does. The site lists each under the id `load_id@DAY`.
+    Lines of days that have left the window are counted, and left out.
     """
     run, rows = Run(op="replace" if op is None else op, **declared), RowsClient(connection)
     if run.day or run.as_of or run.op == "erase":
@@ -78,8 +74,7 @@ def ingest_history(
     today, found = datetime.now(UTC).date(), rows.dataset(dataset)
     found.check_day(today, run.op)
     first = today - timedelta(found.window_days or 0)
-    earlier = _earlier_days(rows, dataset, run.load_id) if run.load_id else []
-    seen = {load.day: load.index for load in earlier if load.day}
+    earlier = rows.loads(dataset, run.load_id) if run.correct else []
     if run.correct and op is None:
         run = loading.keep_op(run, earlier)
 
@@ -94,80 +89,46 @@ def ingest_history(
     if run.correct and (doubt := loading.missing_rows(sources)):
         raise doubt
 
-    loads, added = list[Loaded](), 0
-    order = sorted(days.keys() | {day for day in seen if day >= first})
-    label = _Label(client, dataset, columns, structs.replace(run, day=max(order, default=None)))
-    for day in order:
-        own = structs.replace(
-            run,
-            day=day,
-            load_id=run.load_id and f"{run.load_id}@{day}",
-            full=run.full and day in days,
-            seal=None,
-            seen_index=seen.get(day, 0) if run.correct else None,
-        )
-        source = Source(f"the lines of {day}", "table", partial(_entries, day, days.get(day, [])))
-        staged = Staged([source], columns, run.op, key_prefix)
-        loading.try_out(client, dataset, staged, own)
-        label.hold_for(staged, own)
-        added = max(added, loading.add_unknown_items(client, dataset, columns, staged.width))
-        loads.append(loading.save(client, dataset, staged, own))
-        on_progress("saving", len(loads) / len(order))
-    return History(dataset, loads, expired, added, chosen, seal_held=label.release())
+    def lines_of(day: date | None) -> Staged:
+        """Sorted anew each time, so that only one day is in memory."""
+        batches = days.get(day, []) if day else []
+        source = Source(f"the lines of {day}", "table", partial(_entries, day, batches))
+        return Staged([source], columns, run.op, key_prefix)
 
-
-class _Label:
-    """Keeps a history's label from counting while only some of its days are saved.
-
-    An addition without rows does that. It begins before the first day changes, and commits last.
-    A rerun takes over the one that a dead loader has left open.
-    """
-
-    def __init__(self, client: RowsClient, dataset: str, columns: Columns, run: Run) -> None:
-        self._client, self._dataset, self._nothing = client, dataset, Staged([], columns, "add")
-        start, loads = f"{run.load_id or 'history'}@seal", client.loads(dataset) if run.seal else []
-        own = (each for each in loads if each.id.startswith(start) and each.seal == run.seal)
-        left = next((each for each in own if not each.committed), None)
-        load_id, day = (left.id, left.day) if left else (start + secrets.token_hex(3), run.day)
-        self._run = Run(op="add", load_id=load_id, day=day, seal=run.seal, replay=run.replay)
-        self._held = left is not None
-
-    def hold_for(self, staged: Staged, run: Run) -> None:
-        """Before a day is saved. One that is there already changes nothing, and needs no hold."""
-        if not self._run.seal or self._held:
-            return
-        if not loading.begin(self._client, self._dataset, staged, run, trial=True).committed:
-            loading.begin(self._client, self._dataset, self._nothing, self._run)
-            self._held = True
-
-    def release(self) -> bool:
-        """Returns whether another open load still holds it."""
-        if self._held:
-            return loading.save(self._client, self._dataset, self._nothing, self._run).seal_held
-        label = self._run.seal
-        return label is not None and not loading.seal_unless_held(
-            self._client, self._dataset, label
-        )
-
-
-def _earlier_days(rows: RowsClient, dataset: str, load_id: str) -> list[Load]:
-    """The days' loads under this id, newest last. If a day has no lines now, it must lose them."""
-    loads = rows.loads(dataset)
-    _check_one_form([load for load in loads if load.id == load_id], load_id, "with one --day")
-    return sorted(_days_of(loads, load_id), key=lambda load: load.index)
-
-
-def _days_of(loads: Sequence[Load], load_id: str) -> list[Load]:
-    return [load for load in loads if load.id == f"{load_id}@{load.day}"]
-
-
-def _check_one_form(others: Sequence[Load], load_id: str, form: str) -> None:
-    """A load and a history of one id have different ids at the site, so both would count."""
-    if any(load.rows for load in others):
-        raise Conflict(
-            f"load {load_id} was saved {form}, and its lines would count twice; first take it "
-            f"back, by loading a table without lines {form}, --id {load_id} and --correct"
-        )
+    declared_days, skipped, width = [], dict[date | None, Skipped](), 0
+    for day in sorted(days):
+        staged = lines_of(day)
+        content, checksum, bounds = staged.content, staged.checksum, staged.bounds
+        declared_days.append(DayLines(day=day, content=content, checksum=checksum, bounds=bounds))
+        skipped[day], width = Skipped.of(staged), max(width, staged.width)
+    assert run.op != "erase"
+    request = HistoryRequest(
+        op=run.op,
+        columns=columns.count,
+        id=run.load_id,
+        correct=run.correct,
+        full=run.full,
+        seal=run.seal,
+        replay=run.replay,
+        index_base=lines_of(None).index_base,
+        seen_index=max((load.index for load in earlier), default=0) if run.correct else None,
+        days=declared_days,
+        first_day=first,
+    )
+    if width > columns.count:  # new items stay for good
+        client.begin_history(dataset, request, trial=True)
+    added = loading.add_unknown_items(client, dataset, columns, width)
+    client.await_items(dataset, columns.new.texts.to_pylist())
+    request = structs.replace(request, columns=client.dataset(dataset).columns)
+    begun = client.begin_history(dataset, request)
+    saved = loading.finish(client, dataset, begun, lambda load: lines_of(load.day), on_progress)
+    loads = [
+        loading.summary(dataset, before, load, skipped.get(load.day, Skipped({}, 0)))
+        for before, load in zip(begun, saved, strict=True)
+        if load.day in days or load.corrects
+    ]
+    held = loading.is_held(client, dataset, run.seal)
+    return History(dataset, loads, expired, added, chosen, seal_held=held)
 
 
 def _split(
@@ -222,7 +183,7 @@ def _checked(
     return pa.record_batch(arrays, LINES).take(order), days[kept][order]
 
 
-def _entries(day: date, batches: Sequence[pa.RecordBatch]) -> Iterator[Entries]:
+def _entries(day: date | None, batches: Sequence[pa.RecordBatch]) -> Iterator[Entries]:
     for at, lines in enumerate(batches, 1):
         users, items, values = lines.columns
         yield Entries(users, items, values.to_numpy(), lambda _: f"day {day}", at / len(batches))

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from datetime import date
 from functools import partial
 from itertools import chain
-from typing import Any, Literal, TypeAlias, get_args
+from typing import Any, Literal, NamedTuple, TypeAlias, get_args
 
 import msgspec
 import numpy as np
@@ -23,7 +23,7 @@ from farspan.inputs.partitions import check_day
 from farspan.inputs.pool import Pool
 from farspan.inputs.sources import check_row_order, open_sources, readings
 from farspan.inputs.staging import Staged
-from farspan.rows.api import LOAD_NAME, Dataset, Load, LoadRequest
+from farspan.rows.api import LOAD_NAME, Dataset, Load, LoadRequest, RowNumbers
 from farspan.rows.batch import WAITING, Batch, Op
 from farspan.specs import Name, plain_words
 
@@ -54,7 +54,7 @@ class Loaded(Struct, frozen=True):
     columns_added: int = 0
     erased_rows: int = 0  # left out, since their keys are erased
     corrected: bool = False  # it took the place of other lines of its id
-    seal_held: bool = False  # its label does not count yet, since another load for it is open
+    seal_held: bool = False  # its label does not count yet, since another load holds it
     day: date | None = None
     found: int | None = None  # of an erasure's keys, those that had rows; None if not counted
 
@@ -72,6 +72,7 @@ class Run(Struct, frozen=True, kw_only=True):
     seal: str | None = None
     replay: bool = False
     unknown_items: UnknownItems = "refuse"
+    same_users: bool = False
     seen_index: int | None = None  # as in `LoadRequest`
 
     def __post_init__(self) -> None:
@@ -119,6 +120,7 @@ def ingest(
     seal: str | None = None,
     replay: bool = False,
     key_prefix: str = "",
+    same_users: bool = False,
     options: ReadOptions = ReadOptions(),  # noqa: B008
     unknown_items: UnknownItems = "refuse",
     on_reading: Callable[[str], None] = lambda reading: None,
@@ -140,6 +142,9 @@ def ingest(
     the load is refused if a later export has been loaded, unless `any_day`. After a `full` load,
     the rows that it lacks are gone: from that day, if it has one.
 
+    A matrix's keys are `key_prefix` and its row numbers. It replaces stored rows with those keys
+    only if `same_users` says that they are of the same users.
+
     Erased keys are left out, unless they were readmitted from `day` or `as_of`, or from before it.
 
     Items that the dataset lacks stop the load, unless `unknown_items` says to add them to the
@@ -157,6 +162,7 @@ def ingest(
         seal=seal,
         replay=replay,
         unknown_items=unknown_items,
+        same_users=same_users,
     )
     declared = RowsClient(connection).dataset(dataset)
     declared.check_day(run.day, run.op)
@@ -274,19 +280,46 @@ def save(
     """Begin the load, or find it again. Stage the batches that the site lacks, and commit."""
     # Before the load begins, so that every run finds the same numbers.
     client.await_items(dataset, staged.columns.new.texts.to_pylist())
-    load = begin(client, dataset, staged, run)
-    found = load.batches - len(load.missing)
+    begun = begin(client, dataset, staged, run)
+    (load,) = finish(client, dataset, [begun], lambda load: staged, on_progress)
+    loaded = summary(dataset, begun, load, Skipped.of(staged))
+    return replace(loaded, seal_held=is_held(client, dataset, run.seal))
+
+
+def finish(
+    client: RowsClient,
+    dataset: str,
+    begun: list[Load],
+    lines_of: Callable[[Load], Staged],
+    on_progress: OnProgress,
+) -> list[Load]:
+    """Stage what the site lacks of a load, or of each day of a history, and commit all at once."""
+    loads = {load.id: load for load in begun}
+
+    def report(done: int, stage: Literal["reading", "saving"], share: float) -> None:
+        on_progress(stage, (done + share) / len(loads))
+
     for _ in range(COMMIT_ATTEMPTS):
-        _stage(client, dataset, staged, load, on_progress)
-        if not load.committed:
-            load = client.commit_load(dataset, load)
-        if load.committed:
-            held = run.seal is not None and not client.sealed(dataset, run.seal)
-            return replace(_summary(dataset, staged, load, found), seal_held=held)
+        for done, load in enumerate(loads.values()):
+            if load.missing:
+                _stage(client, dataset, lines_of(load), load, partial(report, done))
+            else:
+                report(done, "saving", 1.0)
+        first = next((load for load in loads.values() if not load.committed), None)
+        if first and first.history:
+            loads |= {load.id: load for load in client.commit_history(dataset, first)}
+        elif first:
+            loads[first.id] = client.commit_load(dataset, first)
+        if all(load.committed for load in loads.values()):
+            return list(loads.values())
     raise Unavailable(
-        f"site {client.site} has dropped staged batches of load {load.id} {COMMIT_ATTEMPTS} times, "
-        "for erasures, readmissions or lost disks; run it again, which sends only those"
+        f"site {client.site} has dropped staged batches of load {begun[0].name} {COMMIT_ATTEMPTS} "
+        "times, for erasures, readmissions or lost disks; run it again, which sends only those"
     )
+
+
+def is_held(client: RowsClient, dataset: str, label: str | None) -> bool:
+    return label is not None and not client.sealed(dataset, label)
 
 
 def save_nothing(client: RowsClient, dataset: str, load_id: str, replay: bool) -> None:
@@ -299,9 +332,12 @@ def save_nothing(client: RowsClient, dataset: str, load_id: str, replay: bool) -
 def begin(client: RowsClient, dataset: str, staged: Staged, run: Run, trial: bool = False) -> Load:
     """Open the load, or find it again. A `trial` changes nothing."""
     assert staged.op != "erase"
+    rows, prefix = staged.numbered_rows, staged.key_prefix
     request = LoadRequest(
         op=staged.op,
         content=staged.content,
+        checksum=staged.checksum,
+        numbered=RowNumbers(rows=rows, prefix=prefix, same_users=run.same_users) if rows else None,
         bounds=staged.bounds,
         columns=client.dataset(dataset).columns,
         id=run.load_id,
@@ -327,9 +363,7 @@ def _stage(
         batch = _as_stored(client, dataset, load, staged.columns, staged.batch(number))
         client.stage_batch(dataset, load, number, batch)
 
-    if not load.missing:
-        on_progress("saving", 1.0)
-    elif load.bounds != staged.bounds:
+    if load.bounds != staged.bounds:
         staged.split_at(load.bounds)
     with Pool(SENDERS) as pool:
         starts = range(0, len(load.missing), QUEUED_BATCHES)
@@ -373,17 +407,28 @@ def _item_name(columns: Columns, number: int) -> str:
     return str(columns.new.texts[number - columns.count].as_py())
 
 
-def _summary(dataset: str, staged: Staged, load: Load, batches_found: int) -> Loaded:
-    skipped = staged.unknown.most_common()
+class Skipped(NamedTuple):
+    """What a load has of unknown items."""
+
+    lines: dict[str, int]  # by item, the most first
+    entries: int
+
+    @classmethod
+    def of(cls, staged: Staged) -> "Skipped":
+        lines = {_item_name(staged.columns, at): n for at, n in staged.unknown.most_common()}
+        return cls(lines, staged.count_unknown() if lines else 0)
+
+
+def summary(dataset: str, begun: Load, load: Load, skipped: Skipped) -> Loaded:
     return Loaded(
         dataset,
         load.id,
         load.op,
         load.rows,
-        max(0, load.entries - staged.count_unknown()) if skipped else load.entries,
+        max(0, load.entries - skipped.entries),
         load.batches,
-        batches_found,
-        left_out={_item_name(staged.columns, number): lines for number, lines in skipped},
+        begun.batches - len(begun.missing),
+        left_out=skipped.lines,
         erased_rows=load.erased_rows,
         corrected=load.corrects,
         day=load.day,

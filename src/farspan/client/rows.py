@@ -22,6 +22,7 @@ from farspan.rows.api import (
     Expiry,
     Extension,
     Found,
+    HistoryRequest,
     Holdings,
     Items,
     Load,
@@ -162,6 +163,18 @@ class RowsClient:
         """Save all of a load at once. If the answer is not `committed`, batches are `missing`."""
         path = url("datasets", dataset, "loads", load.id, "commit")
         return self._call("POST", path, Load, query={"ticket": load.ticket})
+
+    def begin_history(
+        self, dataset: str, request: HistoryRequest, trial: bool = False
+    ) -> list[Load]:
+        """Like `begin_load`, with a load for each day. Unchanged days come as committed."""
+        path, query = url("datasets", dataset, "histories"), {"trial": trial or None}
+        return self._call("POST", path, list[Load], json=request, query=query)
+
+    def commit_history(self, dataset: str, day: Load) -> list[Load]:
+        """Like `commit_load`, for all open days of a history or none, given one of them."""
+        path = url("datasets", dataset, "histories", day.name, "commit")
+        return self._call("POST", path, list[Load], query={"ticket": day.ticket})
 
     def loads(self, dataset: str, load_id: str | None = None) -> list[Load]:
         """The latest committed loads, oldest first, and then the open ones. Or those of one id."""

@@ -41,7 +41,7 @@ class Client:
     def ingest(self, dataset: str, data: Any, **options: Any) -> "Loaded | History":
         """Load files, matrices or tables. The options are those of `loading.ingest`.
 
-        With `day_column`, each day of its lines is a load, as `history.ingest_history` says.
+        With `day_column`, its lines are of several days, as `history.ingest_history` says.
         """
         check_full_package("Client.ingest")
         from farspan.client.history import ingest_any

@@ -9,7 +9,8 @@ from numpy.typing import NDArray
 
 from farspan.errors import BadInput
 from farspan.rows.batch import COLUMN_LIMIT, Op
-from farspan.specs import MAX_COLUMNS, Name, Spec
+from farspan.rows.texts import MAX_TEXT_BYTES
+from farspan.specs import ADDED, MAX_COLUMNS, Name, Spec
 
 ERASE_WITHIN_S = 24 * 3600  # the default deadline for an erased row to leave every disk
 MAX_ERASE_WITHIN_S = 30 * 24 * 3600
@@ -20,8 +21,10 @@ MEANT_HEADER = "Farspan-Dataset"
 
 BatchId = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.:@=+-]{0,199}\Z")]
 LOAD_NAME = r"[A-Za-z0-9][A-Za-z0-9_.@=+-]{0,149}"
+NO_LINES = "0" * 17  # the `content` of a load without lines
+MAX_WINDOW_DAYS = 3660
 LoadName = Annotated[str, Meta(pattern=rf"\A{LOAD_NAME}\Z")]
-WindowDays = Annotated[int, Meta(ge=1, le=3660)]
+WindowDays = Annotated[int, Meta(ge=1, le=MAX_WINDOW_DAYS)]
 RowId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{16}\Z")]
 """A row key's hash, which stands for the key wherever a record outlives the row."""
 
@@ -93,20 +96,22 @@ class Receipt(Struct, frozen=True):
     buckets: tuple[int, int] = (0, BUCKETS)  # its keys lie from the first up to the second
 
 
-class LoadRequest(Spec, frozen=True, kw_only=True):
+Content = Annotated[str, Meta(pattern=r"\A[0-9a-f]{16,40}\Z")]
+"""The fingerprint of some lines."""
+Checksum = Annotated[str, Meta(pattern=r"\A[0-9a-f]{0,40}\Z")]
+"""A second one, which must agree too if both loads have it."""
+Bounds = Annotated[
+    list[Annotated[int, Meta(ge=0, le=BUCKETS)]], Meta(min_length=1, max_length=BUCKETS + 1)
+]
+"""The ascending buckets at which the batches begin, and then BUCKETS."""
+
+
+class LoadSettings(Spec, frozen=True, kw_only=True):
     """Declares a load. Declaring it again finds the same one, and what it still lacks."""
 
     op: Literal["replace", "add"]
-    content: Annotated[str, Meta(pattern=r"\A[0-9a-f]{16,40}\Z")]  # the lines' fingerprint
-    # The ascending buckets at which the batches begin, and then BUCKETS.
-    bounds: Annotated[
-        list[Annotated[int, Meta(ge=0, le=BUCKETS)]], Meta(min_length=1, max_length=BUCKETS + 1)
-    ]
     columns: Annotated[int, Meta(ge=0, le=MAX_COLUMNS)]  # the dataset's, as the loader saw it
     id: LoadName | None = None  # `add` and `correct` need one
-    day: date | None = None
-    as_of: date | None = None  # without a window, the day of its export
-    any_day: bool = False  # it may replace the rows of a later export
     correct: bool = False  # it may take the place of other lines of its id
     full: bool = False  # its commit drops the rows (of its day) that are older than its beginning
     seal: Name | None = None  # the label that its commit seals
@@ -114,6 +119,40 @@ class LoadRequest(Spec, frozen=True, kw_only=True):
     index_base: Annotated[int, Meta(ge=-(2**62), le=2**62)] | None = None  # of tables' item numbers
     # Of a correction: the `index` of its id's newest load (0 if none) before it read its files.
     seen_index: Annotated[int, Meta(ge=0, le=2**62)] | None = None
+
+
+class RowNumbers(Spec, frozen=True, kw_only=True):
+    """The keys of a matrix: the prefix, and then each number below `rows`."""
+
+    rows: Annotated[int, Meta(ge=1, le=2**62)]
+    prefix: Annotated[str, Meta(max_length=MAX_TEXT_BYTES)] = ""
+    same_users: bool = False  # stored rows with these keys are of the same users
+
+
+class LoadRequest(LoadSettings, frozen=True, kw_only=True):
+    """A load of one day, or of a dataset without a window."""
+
+    content: Content
+    bounds: Bounds
+    checksum: Annotated[Checksum, ADDED] = ""
+    day: date | None = None
+    as_of: date | None = None  # without a window, the day of its export
+    any_day: bool = False  # it may replace the rows of a later export
+    numbered: Annotated[RowNumbers | None, ADDED] = None
+
+
+class DayLines(Spec, frozen=True, kw_only=True):
+    day: date
+    content: Content
+    bounds: Bounds
+    checksum: Checksum = ""
+
+
+class HistoryRequest(LoadSettings, frozen=True, kw_only=True):
+    """A load of several days. It has no lines in the other days from `first_day` on."""
+
+    days: Annotated[list[DayLines], Meta(max_length=MAX_WINDOW_DAYS + 2)]
+    first_day: date
 
 
 class Load(Struct, frozen=True, kw_only=True):
@@ -139,10 +178,25 @@ class Load(Struct, frozen=True, kw_only=True):
     rows: int = 0
     entries: int = 0
     erased_rows: int = 0  # that it left out, since their keys are erased
+    checksum: str = ""
+    history: str | None = None  # the id of the history that it is a day of, and commits with
 
     @property
     def committed(self) -> bool:
         return self.time_us > 0
+
+    @property
+    def name(self) -> str:
+        """The id of all that commits with it."""
+        return self.history or self.id
+
+    def has_lines_of(self, other: "Load | LoadRequest") -> bool:
+        same = (self.op, self.day, self.content) == (other.op, other.day, other.content)
+        return same and len({self.checksum, other.checksum} - {""}) < 2
+
+
+def id_of_day(history: str, day: date | None) -> str:
+    return f"{history}@{day}"
 
 
 class Readmission(Struct, frozen=True):

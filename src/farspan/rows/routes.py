@@ -18,6 +18,7 @@ from farspan.rows.api import (
     BatchId,
     Expiry,
     Found,
+    HistoryRequest,
     Items,
     LoadName,
     LoadRequest,
@@ -48,6 +49,7 @@ if TYPE_CHECKING:
     from farspan.rows.service import RowService
 
 MAX_NAMES_JSON_BYTES = 8 * MAX_ITEM_BYTES  # an escape takes six bytes for one
+MAX_LOAD_JSON_BYTES = 20 * BUCKETS
 # The memory that a request takes, as a multiple of the size of its batch or names.
 JSON_FOOTPRINT, NAMES_FOOTPRINT = 12, 6
 
@@ -212,7 +214,7 @@ def add_routes(rows: "RowService") -> None:
     @route("POST", "/loads", "loader")
     async def begin_load(request: web.Request, dataset: str) -> object:
         load, trial = (
-            await read_json(request, LoadRequest, 20 * BUCKETS),
+            await read_json(request, LoadRequest, MAX_LOAD_JSON_BYTES),
             query(request, _BeginQuery).trial,
         )
         async with loading(request, dataset) as meant:
@@ -231,6 +233,19 @@ def add_routes(rows: "RowService") -> None:
         load_id, ticket = _load_id(request), query(request, _LoadQuery).ticket
         async with loading(request, dataset):
             return await rows.commit(dataset, load_id, ticket)
+
+    @route("POST", "/histories", "loader")
+    async def begin_history(request: web.Request, dataset: str) -> object:
+        history = await read_json(request, HistoryRequest, MAX_LOAD_JSON_BYTES)
+        trial = query(request, _BeginQuery).trial
+        async with loading(request, dataset) as meant:
+            return await rows.begin_history(dataset, history, meant, trial)
+
+    @route("POST", "/histories/{load}/commit", "loader")
+    async def commit_history(request: web.Request, dataset: str) -> object:
+        history, ticket = _load_id(request), query(request, _LoadQuery).ticket
+        async with loading(request, dataset):
+            return await rows.commit_history(dataset, history, ticket)
 
     @route("PUT", "/readmissions/{id}", "loader")
     async def readmit(request: web.Request, dataset: str) -> object:

@@ -12,6 +12,7 @@ from farspan.rows.api import (
     ERASE_WITHIN_S,
     BlockingRow,
     Dataset,
+    HistoryRequest,
     Holdings,
     Load,
     LoadRequest,
@@ -72,7 +73,7 @@ class RowService:
         self._upgrader = Upgrader(store, self._shards, timing)
         self._intake = Intake(store)
         self._batches = Batches(store, self._intake)
-        self._loads = Loads(store, self._intake, timing)
+        self._loads = Loads(store, self._shards, self._intake, timing)
         self.erasing = Erasing(store, self._shards, self._intake, self._batches)
         host.log.table("stub_key", list[bytes], bytes, [], keep_first)  # older logs have it
         host.log.while_leader("rows.compact", Compactor(store, self._shards, timing).run)
@@ -199,6 +200,22 @@ class RowService:
         """Let all of a load count at once. It stays open if batches are `missing`."""
         await self._upgrader.upgraded()
         return await self._loads.commit(dataset, load_id, ticket)
+
+    async def begin_history(
+        self,
+        dataset: str,
+        request: HistoryRequest,
+        generation: int | None = None,
+        trial: bool = False,
+    ) -> list[Load]:
+        """Like `begin`, with a load to stage for each day. Unchanged days come as committed."""
+        await self._upgrader.ready_for_rows(dataset)
+        return await self._loads.begin_history(dataset, request, generation, trial)
+
+    async def commit_history(self, dataset: str, history: str, ticket: str) -> list[Load]:
+        """Like `commit`, for all of its open days or none."""
+        await self._upgrader.upgraded()
+        return await self._loads.commit_history(dataset, history, ticket)
 
     async def loads(self, dataset: str, load_id: str | None = None) -> list[Load]:
         await self._upgrader.upgraded()

@@ -12,7 +12,16 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from farspan.errors import BadInput, Conflict, NotFound, NotReady, Refused, Unavailable
-from farspan.rows.api import BUCKETS, BlockingRow, Dataset, Load, Meant, Quarantine, Receipt
+from farspan.rows.api import (
+    BUCKETS,
+    BlockingRow,
+    Dataset,
+    Load,
+    Meant,
+    Quarantine,
+    Receipt,
+    RowNumbers,
+)
 from farspan.rows.legacy.state import FormerLedger, FormerRemains
 from farspan.rows.spans import SpanIndex
 from farspan.specs import Cut
@@ -120,6 +129,7 @@ class Staged(Struct, frozen=True, array_like=True):
     erased_rows: int = 0
     waiting_width: int = 0
     index: int = 0  # of the entry that staged it
+    new_at_us: int = 0  # none of its keys had a row in its day after the change with this stamp
 
 
 class OpenLoad(Struct):
@@ -133,7 +143,11 @@ class OpenLoad(Struct):
     dated: bool = False  # its `as_of` is not past tomorrow, so later loads must not be older
     index_base: int | None = None
     staged: dict[int, Staged] = {}  # by the batch's number
-    holds_seal: bool = True  # its label does not count while it is open
+    holds_seal: bool = True  # if an earlier release began it; this one uses `Ledger.holds`
+    corrects_us: int = 0  # of a history's day, the stamp of what it corrects
+    held_before: bool = False  # an earlier run of its id was unfinished when this one began
+    numbered: RowNumbers | None = None
+    collides: bool = False  # another matrix has taken its keys since it began
 
     def missing(self) -> list[int]:
         return [number for number in range(self.load.batches) if number not in self.staged]
@@ -225,6 +239,7 @@ class Ledger(FormerLedger, Struct, dict=True):
     newest: Retirement | None = None  # without days, the load that a correction could retire
     retired: list[Retirement] = []  # oldest first, while their rows may be stored
     bars: list[Bar] = []  # oldest first, and kept for good
+    holds: dict[str, dict[str, list[Load]]] = {}  # by label and `Load.name`; see `labels`
 
     @cached_property
     def _spans(self) -> SpanIndex:
@@ -282,10 +297,23 @@ class Ledger(FormerLedger, Struct, dict=True):
     def writers_of(self, day: date | None) -> Writers:
         return self.writers.get(day.toordinal() if day else 0) or Writers()
 
-    def holder_of(self, label: str) -> Load | None:
-        """An open load that keeps the label from counting."""
+    def open_as(self, name: str) -> list[OpenLoad]:
+        """The open load of that id, or all days of that history."""
+        return [each for each in self.open_loads.values() if each.load.name == name]
+
+    def last_touched(self) -> list[OpenLoad]:
+        """Each open load. Of a history, the day that had the latest entry stands for all."""
+        last: dict[str, OpenLoad] = {}
+        for each in self.open_loads.values():
+            if each.touched_us >= last.get(each.load.name, each).touched_us:
+                last[each.load.name] = each
+        return list(last.values())
+
+    def holder_of(self, label: str) -> str | None:
+        """The id of a load that keeps the label from counting."""
         loads = (each.load for each in self.open_loads.values() if each.holds_seal)
-        return next((load for load in loads if load.seal == label), None)
+        names = [*self.holds.get(label, ()), *(load.id for load in loads if load.seal == label)]
+        return next(iter(names), None)
 
     def is_sealed(self, label: str) -> bool:
         return label in self.seals and label not in self.unsealed and not self.holder_of(label)
@@ -421,9 +449,10 @@ class State(Struct):
             del self.files[load.staged.pop(number).file]
 
     def abort(self, ledger: Ledger, load_id: str) -> None:
-        """Drop a load, if it is open."""
-        if load := ledger.open_loads.pop(load_id, None):
-            self.unstage(load, list(load.staged))
+        """Drop a load, if it is open. A history's days go together."""
+        found = ledger.open_loads.get(load_id)
+        for each in ledger.open_as(found.load.name) if found else ():
+            self.unstage(ledger.open_loads.pop(each.load.id), list(each.staged))
 
     def abandon(self, ledger: Ledger, load_id: str) -> None:
         """Drop an open load that nothing replaces. No job may take its label for complete."""

@@ -5,6 +5,7 @@ from typing import Any
 
 from farspan.errors import Unavailable
 from farspan.rows.commands.batches import PutBatch, Resent, SealLabel
+from farspan.rows.commands.beginning import BeginHistory, BeginLoad
 from farspan.rows.commands.cuts import (
     Keep,
     NoteBlocking,
@@ -27,9 +28,10 @@ from farspan.rows.commands.datasets import (
 )
 from farspan.rows.commands.erasing import Erase, Readmit
 from farspan.rows.commands.loads import (
-    BeginLoad,
+    CommitHistory,
     CommitLoad,
     DropIdleLoads,
+    RefuseCorrection,
     SetReplaying,
     StageBatch,
 )
@@ -55,9 +57,8 @@ from farspan.sitelog.table import Entry
 VALIDATE = os.environ.get("FARSPAN_VALIDATE") == "1"  # see `invariants`
 
 BeforeUpgrade = Begin | EndUndo | Record | Remember | EndMend | SetSeal
-AfterUpgrade = (
-    Returned | BeginLoad | StageBatch | CommitLoad | PutBatch | Erase | Readmit | SealLabel
-)
+Loading = BeginLoad | BeginHistory | StageBatch | CommitLoad | CommitHistory | RefuseCorrection
+AfterUpgrade = Returned | Loading | PutBatch | Erase | Readmit | SealLabel
 Command = (
     BeforeUpgrade
     | Upgrade

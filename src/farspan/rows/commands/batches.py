@@ -10,8 +10,8 @@ from farspan.rows.api import BUCKETS, Receipt
 from farspan.rows.batch import Op
 from farspan.rows.commands.base import Change, add_file, check_fresh, keep_newest
 from farspan.rows.commands.upkeep import Drop, Forget
-from farspan.rows.state import KEPT_RECEIPTS, KEPT_SEALS, File, Ledger, Segment, State
-from farspan.rows.table import forgotten, losses
+from farspan.rows.state import KEPT_RECEIPTS, File, Ledger, Segment, State
+from farspan.rows.table import forgotten, labels, losses
 from farspan.sitelog.table import Entry
 from farspan.steady import Instant
 
@@ -105,6 +105,8 @@ class PutBatch(OneBatch):
         )
         ledger.waiting_width = max(ledger.waiting_width, self.saved.waiting_width)
         enter(ledger, [(add_file(state, self.saved.file), receipt)])
+        if self.full_from:
+            stop_full_loads(state, ledger, self.day)
         note_rows(state, ledger, entry, receipt, receipt.rows, self.members)
         return receipt
 
@@ -166,28 +168,23 @@ class SealLabel(Change):
     dataset: str
     generation: int | None
     label: str
-    if_whole: bool  # refuse while one of them is open
+    if_whole: bool  # refuse while one of them has not committed
 
     def apply(self, state: State, entry: Entry) -> int:
         ledger = state.ledger(self.dataset)
         ledger.check_generation(self.generation)
         if self.if_whole and (load := ledger.holder_of(self.label)):
             raise Conflict(
-                f"load {load.id} for {self.label} of dataset {self.dataset} has not committed; run "
+                f"load {load} for {self.label} of dataset {self.dataset} has not committed; run "
                 "it again on its files, or to let jobs go on without it, run `farspan rows seal "
                 f"{self.dataset} {self.label}`"
             )
         if not ledger.is_sealed(self.label):
-            seal(ledger, self.label, ledger.stamp(entry.time_us))
+            labels.seal(ledger, self.label, ledger.stamp(entry.time_us))
+        ledger.holds.pop(self.label, None)
         for each in ledger.open_loads.values():
             each.holds_seal &= each.load.seal != self.label
         return ledger.seals[self.label]
-
-
-def seal(ledger: Ledger, label: str, time_us: int) -> None:
-    ledger.seals.pop(label, None)
-    ledger.seals[label] = time_us
-    keep_newest(ledger.seals, KEPT_SEALS)
 
 
 def enter(ledger: Ledger, batches: list[tuple[str, Receipt]]) -> None:
@@ -201,6 +198,13 @@ def enter(ledger: Ledger, batches: list[tuple[str, Receipt]]) -> None:
             load = ledger.committed.get(old.load)
             if load and load.time_us == old.time_us:
                 ledger.committed[old.load] = replace(load, bounds=[])
+
+
+def stop_full_loads(state: State, ledger: Ledger, day: date | None) -> None:
+    """A full load commits. Those that are still open would keep its rows."""
+    for other in [each.load for each in ledger.open_loads.values()]:
+        if other.full and other.day == day:
+            state.abort(ledger, other.id)
 
 
 def note_rows(
@@ -217,9 +221,6 @@ def note_rows(
     if last.full_since_us:
         writers.full_since_us = max(writers.full_since_us, last.full_since_us)
         ledger.full_loads.append(last)
-        for other in [each.load for each in ledger.open_loads.values()]:
-            if other.full and other.day == last.day:  # it would keep this one's rows
-                state.abort(ledger, other.id)
         if losses.lost_for_full_load(state, ledger, last.day, members):
             _give_up_lost(state, ledger, entry, last, members)
 

@@ -66,9 +66,23 @@ class Shards:
         store, (start, stop) = self._store, slots_of(index, count)
         if cut not in store.state.pins.values():
             await store.host.log.sync()
-        files = (select or partial(_files_of, cut))(store.state, start, stop)
-        size_bytes = stored_bytes(store.state, files, start, stop)
         without = store.state.ledger(cut.dataset).quarantined(cut.cutoff_us)
+        return await self.versions_in(cut, start, stop, only, select, since_us, without)
+
+    async def versions_in(
+        self,
+        cut: Cut,
+        start: int,
+        stop: int,
+        only: Hashes | None,
+        select: Select | None,
+        since_us: int = 0,
+        without: Sequence[int] = (),
+    ) -> list[Versions]:
+        """`versions` for any range of slots. Quarantines count only if they are in `without`."""
+        state = self._store.state
+        files = (select or partial(_files_of, cut))(state, start, stop)
+        size_bytes = stored_bytes(state, files, start, stop)
         slots = None
         if only is not None and len(only) * len(files) * RANGE_BYTES < size_bytes:
             slots = np.unique(only >> np.uint64(32)).tolist()

@@ -42,10 +42,7 @@ def _check_history(ledger: Ledger) -> None:
         assert 0 < part.first_us <= part.last_us <= ledger.clock_us, "all its rows are stamped"
         assert not part.day or ledger.dataset.window_days, "only a window has days"
     for before, after in pairwise(ledger.receipts.values()):
-        shared = before.load is not None and (before.load, before.index) == (
-            after.load,
-            after.index,
-        )
+        shared = None not in (before.load, after.load) and before.index == after.index
         assert before.time_us < after.time_us or shared, "only a load's batches share a stamp"
         assert before.time_us == after.time_us or not shared, "and they all do"
     for load in ledger.full_loads:
@@ -58,6 +55,9 @@ def _check_loads(ledger: Ledger) -> None:
     for name, running in ledger.open_loads.items():
         assert name == running.load.id
         _check_open(ledger, running)
+    beginnings = {(each.load.name, each.load.ticket) for each in ledger.open_loads.values()}
+    assert len(beginnings) == len(dict(beginnings)), "a history's open days began together"
+    assert all(ledger.holds.values()), "a label is listed only while a load holds it"
     for name, load in ledger.committed.items():
         assert name == load.id
         assert 0 < load.time_us <= max(1, ledger.clock_us), "a committed load has its stamp"

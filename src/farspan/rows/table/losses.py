@@ -8,6 +8,9 @@ from farspan.rows.api import Receipt
 from farspan.rows.state import KEPT_RECEIPTS, Ledger, State
 from farspan.rows.table import retention
 
+BatchKey = tuple[int, date | None, str]
+"""A batch's stamp, day and digest. Two days of a history may have the same stamp and rows."""
+
 
 class Group(NamedTuple):
     """Segments that compaction has made or begun on, and the batches that went into them."""
@@ -31,12 +34,12 @@ def lost_for_full_load(
 
 def groups(state: State, ledger: Ledger, lost: Collection[str]) -> list[Group]:
     """The groups that hold these files. No batch has rows both in a group and outside it."""
-    batches = {(receipt.time_us, receipt.digest) for receipt in ledger.receipts.values()}
+    batches = set(map(_key, ledger.receipts.values()))
     whole = {
         batch: name
         for name, part in ledger.segments.items()
         if part.stop - part.start == part.slots
-        and (batch := (part.first_us, state.files[name].digest)) in batches
+        and (batch := _key_of_file(state, ledger, name)) in batches
     }
     merged = ledger.segments.keys() - whole.values()
     return [
@@ -50,15 +53,23 @@ def to_send(state: State, ledger: Ledger, lost: Collection[str]) -> tuple[list[R
     """The batches that would repair these segments, oldest first, and whether they repair all."""
     if not lost:
         return [], True
-    digests = {(ledger.segments[name].first_us, state.files[name].digest): name for name in lost}
-    wanted = [r for r in ledger.receipts.values() if (r.time_us, r.digest) in digests]
-    merged = groups(state, ledger, set(lost) - {digests[r.time_us, r.digest] for r in wanted})
+    digests = {_key_of_file(state, ledger, name): name for name in lost}
+    wanted = [r for r in ledger.receipts.values() if _key(r) in digests]
+    merged = groups(state, ledger, set(lost) - {digests[_key(r)] for r in wanted})
     wanted += [
         r for group in merged for r in group.receipts or () if r.batch_id not in ledger.resent
     ]
     possible = {each for each in wanted if _can_be_sent(ledger, each)}
     enough = len(possible) == len(set(wanted)) and all(e.receipts is not None for e in merged)
-    return sorted(possible, key=lambda each: (each.index, each.buckets)), enough
+    return sorted(possible, key=lambda each: (each.index, each.day, each.buckets)), enough
+
+
+def _key(batch: Receipt) -> BatchKey:
+    return batch.time_us, batch.day, batch.digest
+
+
+def _key_of_file(state: State, ledger: Ledger, name: str) -> BatchKey:
+    return ledger.segments[name].first_us, ledger.segments[name].day, state.files[name].digest
 
 
 def _can_be_sent(ledger: Ledger, batch: Receipt) -> bool:
@@ -93,7 +104,7 @@ def _periods(ledger: Ledger, files: Collection[str]) -> list[tuple[int, int, lis
 
 
 def _receipts(
-    ledger: Ledger, first_us: int, last_us: int, whole: Collection[tuple[int, str]]
+    ledger: Ledger, first_us: int, last_us: int, whole: Collection[BatchKey]
 ) -> list[Receipt] | None:
     """None if some are forgotten, or if they would put erased rows back on the disks."""
     receipts = list(ledger.receipts.values())
@@ -103,5 +114,5 @@ def _receipts(
     if any(purge.rewritten_index and purge.time_us >= first_us for purge in ledger.purges.values()):
         return None
     merged = (r for r in receipts if first_us <= r.time_us <= last_us and (r.rows or not r.load))
-    kept = retention.not_dropped(ledger, (r for r in merged if (r.time_us, r.digest) not in whole))
+    kept = retention.not_dropped(ledger, (r for r in merged if _key(r) not in whole))
     return kept if all(_can_be_sent(ledger, each) for each in kept) else None

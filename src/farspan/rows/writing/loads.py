@@ -8,23 +8,28 @@ from msgspec.structs import replace
 
 from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows.api import Load, LoadRequest
+from farspan.rows.api import HistoryRequest, Load, LoadRequest, id_of_day
 from farspan.rows.batch import Batch
-from farspan.rows.commands.loads import BeginLoad, CommitLoad, DropIdleLoads, StageBatch, find
+from farspan.rows.commands.batches import When
+from farspan.rows.commands.beginning import BeginHistory, BeginLoad
+from farspan.rows.commands.loads import CommitHistory, CommitLoad, DropIdleLoads, StageBatch, find
+from farspan.rows.reading.shards import Shards
 from farspan.rows.segments import segment
 from farspan.rows.state import OpenLoad
 from farspan.rows.storage.store import Store
 from farspan.rows.table import losses
 from farspan.rows.timing import Timing
+from farspan.rows.writing.collisions import Collisions
 from farspan.rows.writing.intake import ATTEMPTS, Buckets, Intake, Sifter, crowded
 
 LISTED_LOADS = 10_000
 
 
 class Loads:
-    def __init__(self, store: Store, intake: Intake, timing: Timing) -> None:
+    def __init__(self, store: Store, shards: Shards, intake: Intake, timing: Timing) -> None:
         self._store = store
         self._host = store.host
+        self._collisions = Collisions(store, shards)
         self._intake = intake
         self._timing = timing
         self._host.log.while_leader("rows.idle_loads", self._keep_dropping_idle)
@@ -33,9 +38,23 @@ class Loads:
         self, dataset: str, request: LoadRequest, generation: int | None, trial: bool
     ) -> Load:
         today = await self._intake.today.for_load(dataset, request.day)
-        begin = BeginLoad(dataset, generation, request, secrets.token_hex(8), today, trial)
+        await self._collisions.check_matrix(dataset, request)
+        ticket = secrets.token_hex(8)
+        begin = BeginLoad(dataset, generation, request, ticket, today, trial, revised=True)
         load = await self._store.table.propose(begin, Load)
-        return replace(load, missing=self._lost(dataset, load)) if load.committed else load
+        # Another matrix may have committed between the look and the entry. Later ones see this.
+        await self._collisions.check_matrix(dataset, request)
+        return self._with_lost(dataset, [load])[0]
+
+    async def begin_history(
+        self, dataset: str, request: HistoryRequest, generation: int | None, trial: bool
+    ) -> list[Load]:
+        days = [each.day for each in request.days]
+        await self._intake.today.for_load(dataset, max(days, default=None))
+        today = await self._intake.today.for_load(dataset, min(days, default=None))
+        ticket = secrets.token_hex(8)
+        begin = BeginHistory(dataset, generation, request, ticket, today, trial, revised=True)
+        return self._with_lost(dataset, await self._store.table.propose(begin, list[Load]))
 
     async def stage(
         self, dataset: str, load_id: str, ticket: str, number: int, batch: Batch, waiting: bool
@@ -53,41 +72,65 @@ class Loads:
         buckets = load.bounds[number], load.bounds[number + 1]
         await self._intake.check(dataset, batch, load.day, waiting)
         await self._host.io(_check_keys, batch, buckets)
-        if load.committed:
+        if isinstance(found, Load):
             await self._take_again(dataset, load, buckets, batch)
             return
+        new_at_us = await self._collisions.check_correction(dataset, found, batch.keys)
         sifter, stored = Sifter(self._store, batch, load.day or load.as_of), None
         for _ in range(ATTEMPTS):
             bars = list(self._store.state.ledger(dataset).bars)
             if (kept := await sifter.kept(bars)) is not stored:
                 saved, stored = await self._intake.save(kept, buckets), kept
-            stage = StageBatch(dataset, load_id, ticket, number, saved, len(bars))
+            stage = StageBatch(dataset, load_id, ticket, number, saved, len(bars), new_at_us)
             if await self._intake.enter(stage, bool):
                 return
         raise crowded(dataset)
 
     async def commit(self, dataset: str, load_id: str, ticket: str) -> Load:
-        """It is the acknowledgement, and hours may have passed since a batch was stored."""
-        await self._host.log.sync()
-        found = find(self._store.state.ledger(dataset), load_id, ticket)
-        staged = dict(found.staged) if isinstance(found, OpenLoad) else {}
-        files = (
-            await self._store.short_of_copies([e.file for e in staged.values()]) if staged else ()
-        )
-        short = tuple(number for number, part in staged.items() if part.file in files)
-        failpoint("rows.before_commit")
-        when, members = await self._intake.when(), sorted(self._host.log.members())
-        commit = CommitLoad(dataset, load_id, ticket, when, members, short)
+        when, members, short = await self._before_commit(dataset, ticket)
+        commit = CommitLoad(dataset, load_id, ticket, when, members, short.get(load_id, ()), True)
         load = await self._store.table.propose(commit, Load)
         failpoint("rows.after_commit")
         return load
 
+    async def commit_history(self, dataset: str, history: str, ticket: str) -> list[Load]:
+        found = await self._before_commit(dataset, ticket)
+        commit = CommitHistory(dataset, history, ticket, *found)
+        loads = await self._store.table.propose(commit, list[Load])
+        failpoint("rows.after_commit")
+        return loads
+
     def listed(self, dataset: str, load_id: str | None) -> list[Load]:
-        """The latest committed ones, oldest first, and then the open ones."""
+        """The latest committed ones, oldest first, and then the open ones.
+
+        An id selects that load, or the days of that history, among all that the site remembers.
+        """
+
+        def chosen(load: Load) -> bool:
+            if load_id is None or load.id == load_id:
+                return True
+            return load.id.startswith(load_id) and load.id == id_of_day(load_id, load.day)
+
         ledger = self._store.state.ledger(dataset)
-        committed = [load for load in ledger.committed.values() if load_id in (None, load.id)]
-        running = [e.load for e in ledger.open_loads.values() if load_id in (None, e.load.id)]
+        committed = list(filter(chosen, ledger.committed.values()))
+        running = filter(chosen, (each.load for each in ledger.open_loads.values()))
         return [replace(load, bounds=[]) for load in [*committed[-LISTED_LOADS:], *running]]
+
+    async def _before_commit(
+        self, dataset: str, ticket: str
+    ) -> tuple[When, list[str], dict[str, tuple[int, ...]]]:
+        """It is the acknowledgement, and hours may have passed since a batch was stored."""
+        await self._host.log.sync()
+        running = self._store.state.ledger(dataset).open_loads.values()
+        staged = {each.load.id: dict(each.staged) for each in running if each.load.ticket == ticket}
+        files = [part.file for parts in staged.values() for part in parts.values()]
+        lacking = await self._store.short_of_copies(files) if files else ()
+        short = {
+            load_id: tuple(number for number, part in parts.items() if part.file in lacking)
+            for load_id, parts in staged.items()
+        }
+        failpoint("rows.before_commit")
+        return await self._intake.when(), sorted(self._host.log.members()), short
 
     async def _find(self, dataset: str, load_id: str, ticket: str) -> OpenLoad | Load:
         """This node's log may lag."""
@@ -97,14 +140,19 @@ class Loads:
         await self._host.log.sync()
         return find(self._store.state.ledger(dataset), load_id, ticket)
 
-    def _lost(self, dataset: str, load: Load) -> list[int]:
-        """The batches of a committed load that would repair files which cannot be read."""
+    def _with_lost(self, dataset: str, loads: list[Load]) -> list[Load]:
+        """A committed load misses the batches that would repair files which cannot be read."""
+        if not any(load.committed for load in loads):
+            return loads
         state = self._store.state
         ledger = state.ledger(dataset)
         lost = losses.unreadable(state, ledger.segments, self._host.log.live())
-        wanted, _ = losses.to_send(state, ledger, lost)
-        starts = {each.buckets[0] for each in wanted if each.load == load.id}
-        return [number for number, start in enumerate(load.bounds) if start in starts]
+        wanted = {(each.load, each.buckets[0]) for each in losses.to_send(state, ledger, lost)[0]}
+
+        def missing(load: Load) -> list[int]:
+            return [at for at, start in enumerate(load.bounds) if (load.id, start) in wanted]
+
+        return [replace(e, missing=missing(e)) if e.committed else e for e in loads]
 
     async def _take_again(self, dataset: str, load: Load, buckets: Buckets, batch: Batch) -> None:
         receipts = self._store.state.ledger(dataset).receipts.values()

@@ -1,0 +1,258 @@
+"""The beginning of a load. A history's days begin together, or are refused together."""
+
+from datetime import date, timedelta
+from itertools import pairwise
+
+from msgspec.structs import replace
+
+from farspan.errors import BadInput, NotReady
+from farspan.rows.api import (
+    BUCKETS,
+    NO_LINES,
+    DayLines,
+    HistoryRequest,
+    Load,
+    LoadRequest,
+    LoadSettings,
+    id_of_day,
+)
+from farspan.rows.commands.base import Change
+from farspan.rows.commands.loads import check_may_commit
+from farspan.rows.legacy import declared
+from farspan.rows.legacy.upgrade import as_correction_of_half_done, note_rerun
+from farspan.rows.state import Ledger, OpenLoad, State
+from farspan.rows.table import corrections, labels
+from farspan.sitelog.table import Entry
+
+MAX_OPEN_LOADS = 1000  # a dataset; one more drops the one that has been idle for longest
+MAX_HISTORY_ID = 139  # characters, so that its days' ids are valid
+
+
+class _Begin(Change):
+    """Its lists of loads have one member, or one for each day of a history."""
+
+    dataset: str
+    generation: int | None
+    request: LoadSettings
+    ticket: str
+    today: tuple[date, date]  # the earliest and the latest that it can be by the site's clocks
+    trial: bool = False  # only find out what would happen
+    revised: bool = False  # false in the entries of earlier releases; see `legacy.declared`
+
+    def _ledger(self, state: State) -> Ledger:
+        ledger, request = state.ledger(self.dataset), self.request
+        ledger.check_generation(self.generation)
+        if request.op == "add" and not request.id:
+            raise BadInput("an addition needs an --id, so that running it again adds nothing twice")
+        if request.correct and not request.id:
+            raise BadInput("a correction needs the id of the load that it corrects")
+        if request.full and request.op != "replace":
+            raise BadInput(f"a full load replaces the rows, so its op cannot be {request.op}")
+        return ledger
+
+    def _new(self, ledger: Ledger, entry: Entry, lines: LoadRequest | DayLines) -> OpenLoad:
+        request = self.request
+        ledger.dataset.check_day(lines.day, request.op)
+        if lines.bounds[-1] != BUCKETS or lines.bounds != sorted(set(lines.bounds)):
+            raise BadInput(f"the load's bounds must ascend, and end with {BUCKETS}")
+        bounds = [0, *lines.bounds[1:-1], BUCKETS]
+        load = Load(
+            id=request.id or f"load-{self.ticket}",
+            ticket=self.ticket,
+            op=request.op,
+            content=lines.content,
+            checksum=lines.checksum,
+            index=entry.index,
+            columns=min(request.columns, ledger.dataset.columns),
+            day=lines.day,
+            full=request.full,
+            bounds=bounds,
+            batches=len(bounds) - 1,
+        )
+        times = ledger.clock_us + 1, entry.time_us
+        return OpenLoad(load, *times, request.id is not None, index_base=request.index_base)
+
+    def _begin(
+        self,
+        state: State,
+        entry: Entry,
+        request: LoadSettings,
+        wanted: list[OpenLoad],
+        earlier: list[Load],
+    ) -> list[Load]:
+        """`earlier` has what is committed under the request's id. Only what differs is opened."""
+        ledger, answers = state.ledger(self.dataset), {load.id: load for load in earlier}
+        new = [each for each in wanted if not _repeats(answers.get(each.load.id), each.load)]
+        running = _running(ledger, request.id, wanted)
+        indexes = (load.index for load in [*earlier, *(each.load for each in running)])
+        overtaken = request.seen_index is not None and request.seen_index < max(indexes, default=0)
+        if not new:
+            return earlier if self.trial else self._rerun(state, entry, earlier, running, overtaken)
+        for each in new:
+            if before := answers.get(each.load.id) or _lacked_day(earlier, request):
+                corrections.check_declared(ledger, before, each.load, request.correct)
+                each.load = replace(each.load, corrects=True)
+                each.corrects_us = before.time_us if each.load.history else 0
+        if _resumes(running, new):
+            new = list(map(_resumed, running, new))
+        elif overtaken:
+            raise NotReady(
+                f"another run of load {request.id} began while this one read its files, and may "
+                "have newer ones; run this again"
+            )
+        state.check_takes(request.replay)
+        # It stands for the label of the load whose place it takes, unless it names one.
+        replaced = [each.load for each in running] or sorted(earlier, key=lambda e: e.time_us)
+        label = request.seal or (replaced[-1].seal if replaced else None)
+        for each in new:
+            each.load, each.holds_seal = replace(each.load, seal=label), not self.revised
+            ledger.check_in_window(each.load.day, self.today[0])
+            check_may_commit(ledger, each, self.revised)
+            answers[each.load.id] = replace(each.load, missing=each.missing())
+        if not self.trial:
+            self._open(state, new, running)
+        return sorted(answers.values(), key=lambda load: load.id)
+
+    def _rerun(
+        self,
+        state: State,
+        entry: Entry,
+        loads: list[Load],
+        running: list[OpenLoad],
+        overtaken: bool,
+    ) -> list[Load]:
+        """The committed lines are the id's latest word, unless a later run has said otherwise."""
+        ledger, request = state.ledger(self.dataset), self.request
+        if self.revised:
+            declared.convert_holds(ledger)
+        if not overtaken:
+            loads = [replace(load, index=entry.index) for load in loads]
+            ledger.committed |= {load.id: load for load in loads}
+        if request.id and request.correct and not overtaken:
+            for each in running:
+                state.abort(ledger, each.load.id)
+            if labels.held_by(ledger, request.id):
+                labels.release(ledger, request.id, [], ledger.stamp(entry.time_us))
+        saved_us = max(load.time_us for load in loads) if self.revised else 0
+        if request.seal and ledger.seals.get(request.seal, -1) < saved_us:
+            labels.seal(ledger, request.seal, ledger.stamp(entry.time_us))
+        return loads
+
+    def _open(self, state: State, new: list[OpenLoad], running: list[OpenLoad]) -> None:
+        ledger = state.ledger(self.dataset)
+        if self.revised:
+            declared.convert_holds(ledger)
+            tickets = {each.load.ticket for each in running}  # its own, if it is applied twice
+            if tickets != {self.ticket} and (tickets or labels.held_by(ledger, new[0].load.name)):
+                new = [replace(each, held_before=True) for each in new]
+            labels.hold(ledger, [each.load for each in new])
+        if new[0].load.ticket == self.ticket and not any(each.staged for each in new):
+            for each in running:
+                state.abort(ledger, each.load.id)
+        ledger.open_loads |= {each.load.id: each for each in new}
+        if len(loads := ledger.last_touched()) > MAX_OPEN_LOADS:
+            state.abandon(ledger, min(loads, key=lambda each: each.touched_us).load.id)
+
+
+class BeginLoad(_Begin):
+    """Open a load, or find the one that the request repeats."""
+
+    request: LoadRequest
+
+    def apply(self, state: State, entry: Entry) -> Load:
+        ledger = self._ledger(state)
+        new = self._new(ledger, entry, self.request)
+        request = as_correction_of_half_done(ledger, self.request)
+        if request.as_of and ledger.dataset.window_days:
+            raise BadInput(f"dataset {self.dataset} has a window, so pass --day and not --as-of")
+        if self.revised and request.id:
+            days = corrections.days_of(ledger, request.id, self.today)
+            corrections.check_one_form(days, request.id, "with --day-column")
+        new.load = replace(new.load, id=request.id or new.load.id, as_of=request.as_of)
+        # A later `as_of` was probably mistyped, and must not stop every load until that day.
+        new.dated = bool(request.as_of and request.as_of <= self.today[1] + timedelta(1))
+        new.any_day, new.numbered = request.any_day, request.numbered
+        (load,) = self._begin(state, entry, request, [new], _committed(ledger, request.id))
+        if not (load.committed or self.trial):
+            note_rerun(ledger, self.request.id, load.id)
+        return load
+
+
+class BeginHistory(_Begin):
+    """Open a load for each day whose lines differ from those that the history has committed."""
+
+    request: HistoryRequest
+
+    def apply(self, state: State, entry: Entry) -> list[Load]:
+        ledger, request = self._ledger(state), self.request
+        name, days = request.id or f"load-{self.ticket}", {each.day: each for each in request.days}
+        if len(name) > MAX_HISTORY_ID:
+            raise BadInput(f"with --day-column, an id has at most {MAX_HISTORY_ID} characters")
+        ascend = all(a.day < b.day for a, b in pairwise(request.days))
+        if not ascend or min(days, default=date.max) < request.first_day:
+            raise BadInput(f"the history's days must ascend from its first, {request.first_day}")
+        corrections.check_one_form(_committed(ledger, name), name, "with one --day")
+        saved = {load.day: load for load in corrections.days_of(ledger, name, self.today)}
+        earlier = {day: load for day, load in saved.items() if day and day >= request.first_day}
+        filled = [day for day, load in earlier.items() if load.content != NO_LINES]
+        if not (days or earlier):  # an empty day puts its id on record, and seals its label
+            filled = [self.today[0]]
+        wanted = []
+        for day in sorted({*days, *filled}):
+            lines = days.get(day) or DayLines(day=day, content=NO_LINES, bounds=[BUCKETS])
+            wanted.append(new := self._new(ledger, entry, lines))
+            full = request.full and day in days
+            new.load = replace(new.load, id=id_of_day(name, day), history=name, full=full)
+        loads = self._begin(state, entry, request, wanted, list(earlier.values()))
+        if not self.trial:
+            declared.drop_stand_ins(state, ledger, request, entry.time_us)
+        return loads
+
+
+def _committed(ledger: Ledger, load_id: str | None) -> list[Load]:
+    return [ledger.committed[load_id]] if load_id in ledger.committed else []
+
+
+def _repeats(before: Load | None, load: Load) -> bool:
+    return before is not None and before.has_lines_of(load) and before.full >= load.full
+
+
+def _lacked_day(earlier: list[Load], request: LoadSettings) -> Load | None:
+    """What a day corrects that its history did not have: the first day that was saved.
+
+    Earlier releases committed day by day, so a plain rerun may finish a history of theirs.
+    """
+    whole = (load for load in earlier if load.history or request.correct)
+    return min(whole, key=lambda load: load.time_us, default=None)
+
+
+def _running(ledger: Ledger, name: str | None, wanted: list[OpenLoad]) -> list[OpenLoad]:
+    """The open loads of the request's ids, or without one, of its lines."""
+    ids, groups = {each.load.id for each in wanted}, dict[str, list[OpenLoad]]()
+    if name:
+        return [e for e in ledger.open_loads.values() if e.load.id in ids or e.load.name == name]
+    for each in ledger.open_loads.values():
+        if not each.named:
+            groups.setdefault(each.load.name, []).append(each)
+    return next((group for group in groups.values() if _resumes(group, wanted)), [])
+
+
+def _resumes(running: list[OpenLoad], new: list[OpenLoad]) -> bool:
+    def same(a: Load, b: Load) -> bool:
+        forms = {(each.as_of, each.full, bool(each.history)) for each in (a, b)}
+        return a.has_lines_of(b) and len(forms) == 1
+
+    return len(running) == len(new) and all(
+        same(a.load, b.load) for a, b in zip(running, new, strict=True)
+    )
+
+
+def _resumed(running: OpenLoad, new: OpenLoad) -> OpenLoad:
+    return replace(
+        running,
+        load=replace(running.load, index=new.load.index),
+        touched_us=new.touched_us,
+        any_day=new.any_day,
+        numbered=new.numbered,
+        collides=False,
+    )

@@ -1,0 +1,106 @@
+"""When a load may take the place of an earlier one of its id. It must change no other load."""
+
+from datetime import date, timedelta
+from itertools import takewhile
+
+from farspan.errors import Conflict
+from farspan.rows.api import Load, id_of_day
+from farspan.rows.state import Ledger, OpenLoad
+
+
+def days_of(ledger: Ledger, history: str, today: tuple[date, date]) -> list[Load]:
+    """Its committed days that can be in the window, given the earliest and latest today."""
+    first = ledger.first_day(today[0]) or date.max
+    days = (first + timedelta(number) for number in range((today[1] - first).days + 2))
+    found = ((day, ledger.committed.get(id_of_day(history, day))) for day in days)
+    return [load for day, load in found if load and load.day == day]
+
+
+def takes_back(before: Load | None) -> bool:
+    """Whether there is anything that a correction of this load must undo."""
+    return bool(before and (before.rows or before.full))
+
+
+def check_one_form(others: list[Load], name: str, form: str) -> None:
+    """A load does not take the place of a history of its id, nor the other way round."""
+    if any(load.rows for load in others):
+        raise Conflict(
+            f"load {name} was saved {form}, and its lines would count twice; first take it "
+            f"back, by loading a table without lines {form}, --id {name} and --correct"
+        )
+
+
+def check_declared(ledger: Ledger, before: Load, load: Load, correct: bool) -> None:
+    """Raise Conflict unless the load is meant to correct the one before, and has its form."""
+    subject = f"load {load.name} of dataset {ledger.dataset.name}"
+    if before.day != load.day and not load.history:
+        raise Conflict(f"{subject} is of {before.day}; give the load of {load.day} another --id")
+    if not correct:
+        had = "other lines" if before.content else "lines that an earlier release did not record"
+        had = "these lines, but not --full" if before.has_lines_of(load) else had
+        raise Conflict(f"{subject} had {had}; to put this one in its place, pass --correct")
+    if before.full and not (load.full or load.day):
+        raise Conflict(
+            f"{subject} was a full one, and has dropped all earlier rows; correct it with --full "
+            "and every row that should be there"
+        )
+
+
+def check_alone(ledger: Ledger, running: OpenLoad) -> None:
+    """Raise Conflict if the load is a correction that would change what another has saved."""
+    load, before = running.load, ledger.committed.get(running.load.id)
+    if load.day and (load.full or takes_back(before)) and _shares_day(ledger, load):
+        raise refusal(ledger, load, f"other loads or batches have rows in {load.day} too")
+    if before and not load.day and (why := _why_not(ledger, before, load)):
+        raise refusal(ledger, load, why)
+
+
+def needs_new_keys(ledger: Ledger, running: OpenLoad) -> bool:
+    """Whether a correction brings its first rows to a shared day, so that it may change none.
+
+    Additions may meet, since a sum has no order.
+    """
+    load, before = running.load, ledger.committed.get(running.load.id)
+    if not load.day or load.full or takes_back(before) or not _shares_day(ledger, load):
+        return False
+    since_us = before.time_us if before else running.corrects_us
+    return not (load.op == "add" and _only_added_to(ledger, load.day, since_us))
+
+
+def refusal(ledger: Ledger, load: Load, why: str) -> Conflict:
+    advice = (
+        f"load all files of {load.day} with --full and a new --id instead"
+        if load.day
+        else "load the rows as they should now be under a new --id, with --op replace, and if "
+        "some rows must go, with --full"
+    )
+    subject = f"load {load.name} of dataset {ledger.dataset.name}"
+    return Conflict(f"{subject} cannot be corrected, since {why}; {advice}")
+
+
+def _shares_day(ledger: Ledger, load: Load) -> bool:
+    """Whether it is a correction, and rows of others count in its day."""
+    writers = ledger.writers_of(load.day)
+    has_rows = writers.last_us >= max(1, writers.full_since_us)
+    return load.corrects and has_rows and not writers.is_only(load.id)
+
+
+def _why_not(ledger: Ledger, before: Load, load: Load) -> str | None:
+    """In a dataset without a window."""
+    writers = ledger.writers_of(None)
+    if writers.last_us > before.time_us:
+        return "later loads or batches have followed it"
+    if before.full and not writers.is_only(load.id):
+        return "other loads or batches were saved while it was open"
+    can_retire = ledger.newest and ledger.newest.load == load.id
+    if takes_back(before) and not (load.full or can_retire):
+        return "the rows that it changed are not kept"
+    return None
+
+
+def _only_added_to(ledger: Ledger, day: date, since_us: int) -> bool:
+    """Whether the receipts reach back to that stamp, and have only additions to the day since."""
+    receipts = ledger.receipts.values()
+    later = list(takewhile(lambda each: each.time_us > since_us, reversed(receipts)))
+    own = (each for each in later if each.day == day and (each.rows or each.full_since_us))
+    return len(later) < len(receipts) and all(each.op == "add" for each in own)

@@ -1,0 +1,61 @@
+"""When a label counts: from the moment at which every load that began for it has committed.
+
+A load takes a *hold* on its label as it begins. Only a commit or the operator's word ends a hold,
+and both move the label's time. So a load that is dropped, in whatever way, frees no label.
+"""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from farspan.rows.api import Load
+from farspan.rows.state import KEPT_SEALS, Ledger
+
+KEPT_HOLDS = 1000  # of one label, which the later ones still hold
+
+
+def seal(ledger: Ledger, label: str, time_us: int) -> None:
+    ledger.seals.pop(label, None)
+    ledger.seals[label] = time_us
+    for old in list(ledger.seals)[:-KEPT_SEALS]:
+        del ledger.seals[old]
+
+
+def hold(ledger: Ledger, loads: Sequence[Load]) -> None:
+    """For a load that begins, or for all days of a history."""
+    if label := loads[0].seal:
+        holds = ledger.holds.setdefault(label, {})
+        holds[loads[0].name] = [replace(load, bounds=[]) for load in loads]
+        for name in list(holds)[:-KEPT_HOLDS]:
+            del holds[name]
+    for old in list(ledger.holds)[:-KEPT_SEALS]:
+        del ledger.holds[old]
+        ledger.seals.pop(old, None)
+
+
+def held_by(ledger: Ledger, name: str) -> list[str]:
+    return [label for label, holds in ledger.holds.items() if name in holds]
+
+
+def release(ledger: Ledger, name: str, done: Sequence[Load], time_us: int) -> None:
+    """End the holds of that id, and of the loads that its commit has made needless."""
+    by_day = {load.day: load for load in done}
+    for label, holds in list(ledger.holds.items()):
+        for holder, loads in list(holds.items()):
+            if holder == name or all(_stands_for(ledger, by_day.get(e.day), e) for e in loads):
+                del holds[holder]
+                if label in ledger.seals:
+                    seal(ledger, label, time_us)
+        if not holds:
+            del ledger.holds[label]
+
+
+def _stands_for(ledger: Ledger, done: Load | None, held: Load) -> bool:
+    """It has set the same rows, or it is a later full load and the other can no longer commit."""
+    if not done or done.seal != held.seal:
+        return False
+    ended = held.corrects or held.id not in ledger.open_loads
+    if ended and done.full and held.index < done.index:
+        return True
+    same = done.op == "replace" and done.has_lines_of(held)
+    return same and done.full >= held.full and not held.corrects

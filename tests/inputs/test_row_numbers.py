@@ -1,0 +1,59 @@
+"""A matrix replaces rows that have its row numbers only if the caller says so."""
+
+import numpy as np
+import pytest
+
+from farspan.client.loading import ingest
+from farspan.errors import Conflict
+from tests.inputs.site import TODAY, YESTERDAY, with_and_without_days
+
+
+def load(site, rows, value, **options):
+    return ingest(site.connection, "d", np.tile([value, 0.0, 0.0], (rows, 1)), **options)
+
+
+def lines(rows, value, prefix=""):
+    return [(f"{prefix}{row}", "a", value) for row in range(rows)]
+
+
+@with_and_without_days
+@pytest.mark.parametrize("prefix", ["", "eu-"])
+def test_a_second_matrix_must_say_whose_rows_it_has(site, day, prefix):
+    site.declare(day)
+    for _ in range(2):
+        load(site, 4, 1, day=day, key_prefix=prefix, seal="night")
+    with pytest.raises(Conflict, match=r"--same-users.*--key-prefix"):
+        load(site, 3, 2, day=day, key_prefix=prefix, seal="night")
+    site.check(lines(4, 1, prefix))
+    assert site.sealed("night")
+    load(site, 3, 2, day=day, key_prefix="south-")
+    load(site, 4, 3, day=day, key_prefix=prefix, same_users=True)
+    site.check(lines(3, 2, "south-") + lines(4, 3, prefix))
+
+
+def test_a_matrix_does_not_replace_the_numbered_users_of_a_table(site):
+    site.declare()
+    site.load(before := [("7", "b", 1)])
+    with pytest.raises(Conflict, match="--same-users"):
+        load(site, 9, 1)
+    load(site, 7, 1)
+    site.check(before + lines(7, 1))
+
+
+def test_of_two_matrices_at_once_the_second_to_commit_is_refused(site, gate):
+    site.declare()
+    gate.before("commit", lambda: load(site, 3, 2))
+    for _ in range(2):
+        with pytest.raises(Conflict, match="--same-users"):
+            load(site, 4, 1)
+    site.check(lines(3, 2))
+
+
+def test_other_options_say_what_is_meant(site):
+    site.declare(TODAY)
+    load(site, 3, 1, day=YESTERDAY)
+    load(site, 3, 2, day=TODAY, load_id="today")
+    load(site, 3, 3, day=TODAY, load_id="today", correct=True)
+    load(site, 3, 40, day=TODAY, full=True)
+    load(site, 3, 500, day=TODAY, load_id="more", op="add")
+    site.check(lines(3, 541))
