@@ -5,16 +5,21 @@ from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
+import pytest
+import scipy.sparse as sp
 
 from farspan import Client
 from farspan.client.operator import OperatorClient
+from farspan.errors import Refused
 from farspan.jobs.api import JobRequest, Resume
 from farspan.rows.batch import Batch
+from farspan.runtime import lasting
 from farspan.sim.federation import Federation
-from farspan.specs import ModelSpec
+from farspan.specs import ModelSpec, Weighting
 from tests.algorithm.awkward import hashes_of
 from tests.algorithm.long_rows import long_rows
 from tests.campaign.patience import insist
+from tests.engine import test_tile_cache
 from tests.engine.harness import Run
 from tests.engine.test_tile_cache import counts, noon, run  # noqa: F401
 from tests.rows.support import run_load
@@ -107,3 +112,44 @@ def test_erased_keys_leave_the_files_of_tiles_and_those_of_a_node_that_was_down(
         federation.start(SITE, down)
         federation.wait_ready()
         assert not keys_at(down) & erased
+
+
+def test_kept_tiles_serve_a_wider_job_and_hide_no_negative_value(tmp_path):
+    rng = np.random.default_rng(0)
+    rows = [long_rows(rng, 200, COLUMNS, 3) for _ in range(2)]
+    with Federation(tmp_path, ["a", "b"], wan=None, policy="open", threads=1) as federation:
+        job = Run(federation, rows, 2, Weighting(values="log1p"))
+        home, first = job.clients[0], job.fit()
+        home.rows.widen(job.name, COLUMNS + 1)
+        home.jobs.wait_dataset_declared(job.name)
+        for kept in ["b"], ["b"], []:
+            assert job.fit(keep_previous_cut=kept).mean_.tolist() == [*first.mean_, 0]
+        job.put(1, [1000], -long_rows(rng, 1, COLUMNS, 3))
+        with pytest.raises(Refused, match="one is negative"):
+            job.fit()
+
+
+def test_tiles_that_follow_an_erasure_keep_the_entries_of_a_newer_item(run):  # noqa: F811
+    @run()
+    async def story(node):
+        await node.job("first")
+        await node.rows.catalogues.set_width("d", width := test_tile_cache.COLUMNS + 1, None)
+        wide = sp.csr_array(np.ones((5, width), np.float32))
+        await node.rows.put("d", "wide", Batch.from_matrix(np.arange(200, 205), wide))
+        await node.cache.rows.host.log.sync()
+        ledger = node.cache.rows.store.state.ledger("d")
+        ledger.barred_us = ledger.clock_us  # as when an erasure is due, before its compaction
+        await node.cache._confirm()
+        assert await node.job("second") == 105
+
+
+def test_tiles_that_cannot_be_patched_are_made_anew(run, monkeypatch):  # noqa: F811
+    @run()
+    async def story(node):
+        monkeypatch.setattr(lasting, "patched", lambda *_: 1 / 0)
+        await node.job("first")
+        await node.rows.put("d", "more", counts(range(100, 110)))
+        assert await node.job("second") == 0
+        await node.rows.put("d", "erase", Batch.erasing(np.arange(1)), 0)
+        await node.erased()
+        assert not node.cache.kept_rows()

@@ -224,8 +224,21 @@ class TileCache:
         before, after = (segments_of(ledger, cut).keys() for cut in (old, new))
         return sum(ledger.segments[file].entries for file in before ^ after)
 
-    async def patched(self, slot: Slot, cut: Cut, strip_width: int) -> Made | None:
-        """The slot's shard of a later cut, if its tiles can give that."""
+    async def patched(
+        self, slot: Slot, cut: Cut, strip_width: int, columns: int = 0
+    ) -> Made | None:
+        """The slot's shard of a later cut, if its tiles can give that.
+
+        A job has more `columns` than a cut that it has kept from an earlier one.
+        """
+        try:
+            return await self._patched(slot, cut, strip_width, max(columns, cut.columns))
+        except Exception:  # the stored rows can give the shard too, whatever is wrong here
+            logger.exception("gave up tiles of dataset %s", slot.dataset)
+            self.forget(slot)
+            return None
+
+    async def _patched(self, slot: Slot, cut: Cut, strip_width: int, columns: int) -> Made | None:
         if not (entry := self._entries.get(slot)) or not self.scratch.peek(entry.key):
             return None
         old, change = entry.content, None
@@ -236,10 +249,10 @@ class TileCache:
             return None
         reused = int(np.count_nonzero(change.sources >= 0))
         same_rows = reused == len(change.sources) == len(old.held.key_hashes)
-        if same_rows and not len(change.delta.indices) and cut.columns == old.cut.columns:
+        if same_rows and not len(change.delta.indices) and columns == products.columns_of(tiles):
             raw = Raw(products.with_strips(tiles, strip_width), old.entries)
             return Made(raw, change.held, reused)
-        inputs = tiles, change.sources, change.delta[1:], cut.columns, strip_width
+        inputs = tiles, change.sources, change.delta[1:], columns, strip_width
         made = await self._host.compute(patched, *inputs)
         return made and Made(Raw(*made), change.held, reused)
 
@@ -327,7 +340,8 @@ class TileCache:
             return cut
         if cutoff_us not in self.rows.store.state.fences(cut.dataset):
             cutoff_us = max(cutoff_us, ledger.horizon_us)
-        return replace(cut, cutoff_us=cutoff_us, first_day=first_day)
+        columns = ledger.dataset.columns  # the rows up to the new cutoff may have newer items
+        return replace(cut, cutoff_us=cutoff_us, first_day=first_day, columns=columns)
 
     async def _renew(self, slot: Slot) -> None:
         entry, new = self._entries.get(slot), None
@@ -339,7 +353,7 @@ class TileCache:
                 key, (raw, held, _) = self._new_key(), made
                 await self._host.io(self.scratch.keep_like, entry.key, key, raw.tiles)
                 new = Entry(Content(cut, history, held, raw.entries), key)
-        except FarspanError as error:
+        except (FarspanError, OSError) as error:
             logger.info("gave up tiles of dataset %s: %s", slot.dataset, error)
         finally:
             if self._entries.get(slot, entry).content is entry.content:
@@ -356,6 +370,7 @@ class JobTiles:
         self._cache = cache
         self._site = site
         self._cut = site.assignment.order.cut
+        self._columns = site.assignment.order.columns
         self._history = cache.history(self._cut)
         self._strip_width = strip_width
         self._changed = lru_cache(partial(cache.changed, self._cut))
@@ -367,7 +382,7 @@ class JobTiles:
             return None
         async with self._site.claim("patching", size_bytes):
             made = await self._site.in_store(
-                "rows", self._cache.patched(slot, self._cut, self._strip_width)
+                "rows", self._cache.patched(slot, self._cut, self._strip_width, self._columns)
             )
             return made and await self._keep(name, slot, made)
 
