@@ -11,7 +11,7 @@ from msgspec import Struct
 from farspan.errors import FarspanError, TooLarge, error_named
 from farspan.plain import packed
 
-MAX_COMMAND_BYTES = 8 * 2**20
+MAX_COMMAND_BYTES = 16 * 2**20  # a manifest has two k x k matrices, of up to 4 MiB each
 PROPOSE_TIMEOUT_S = 15.0
 
 State = TypeVar("State")
