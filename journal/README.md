@@ -257,6 +257,10 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A waiting job named the wrong site](bug-wrong-site-named.md)
 - [Private nights failed with "internal error (TypeError)"](bug-numpy-in-a-manifest.md)
 - [One node's masks did not cancel, and the job summed garbage](bug-masks-that-did-not-cancel.md)
+- [Nights were refused after the item behind a component was withdrawn](bug-night-after-a-withdrawn-item.md)
+- [A night on rows of a rank under k ran for 60 rounds and was refused](bug-night-on-rows-of-low-rank.md)
+- [A model with k = 1,024 never got a second version](bug-second-job-at-the-largest-k.md)
+- [Kept tiles failed jobs, and made nodes unready, once a dataset gained an item](bug-tiles-of-another-width.md)
 
 </details>
 

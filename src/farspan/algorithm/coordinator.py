@@ -218,6 +218,7 @@ class Coordinator:
             values[0] > _FLOAT32_RANGE * values[m - 1]
             or self._scatter.cancels(mix[:, :m], values[:m], _CANCELLING_PER_LOSS * loss).any()
             or self._overlap.cancels(mix, np.ones(len(values))).any()
+            or ritz.magnifies(mix[:, :m]).any()
         )
 
     def _follow(self, now: Spectrum, mix: Array) -> Array:

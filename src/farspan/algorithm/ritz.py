@@ -16,6 +16,7 @@ PROBES = PLAIN_PROBES + WEIGHTED_PROBES
 _INDEPENDENT = 1e-3  # the least square of a mix, over its terms' squares
 _SHORTEST_SQUARE = {False: 1e-3, True: 1e-9}  # shorter basis vectors are not measured well enough
 _FAINT = 1e-6  # of the largest value; below it, a mix that cancels can make a value of its errors
+_MOST_OVER_IMAGE = 4  # the probes understate a length by that much once in 1e13 times
 _CHUNK = 256
 _MOST_CANCELLING = 30
 
@@ -95,6 +96,12 @@ def orthonormal(overlap: Array, precise: bool, known: Array | None = None) -> Ar
     return mix
 
 
+def magnifies(mix: Array) -> Array:
+    """Which columns lean on a short basis vector. B'B is rounded as if all had unit length."""
+    large: Array = np.square(mix).sum(axis=0) > _MOST_CANCELLING
+    return large
+
+
 def orthogonality_error(overlap: Array, real: Array) -> float:
     """The largest entry of W'W - I, given its lower triangle. Only `real` columns must be there."""
     there = real | (overlap.diagonal() != 0)
@@ -125,10 +132,14 @@ def lengths(probed: Array) -> list[Array]:
 
 
 def spectrum(scatter: Gram, overlap: Gram, values: Array, mix: Array) -> Spectrum:
-    """Measure the Ritz vectors B @ mix."""
-    values = np.where(values > NULL * values[0], values, 0)
-    vectors = overlap.probes @ mix
-    residuals = (scatter.probes @ mix - vectors * values) * reciprocal(values)
+    """Measure the Ritz vectors B @ mix.
+
+    |Cw| is at least w'Cw. So a value that is far above it is made of the scores' rounding errors.
+    """
+    vectors, images = overlap.probes @ mix, scatter.probes @ mix
+    real = (values > NULL * values[0]) & (values < _MOST_OVER_IMAGE * lengths(images)[0])
+    values = np.where(real, values, 0)
+    residuals = (images - vectors * values) * reciprocal(values)
     plain, weighted = lengths(residuals)
     sketch = residuals[:PLAIN_PROBES] * reciprocal(plain * np.sqrt(PLAIN_PROBES))
     return Spectrum(values, plain, weighted, lengths(vectors)[1], sketch)
