@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import scipy.sparse as sp
-from deltalake import write_deltalake
+from deltalake import DeltaTable, write_deltalake
 
 from farspan.errors import BadInput, Unavailable
 from tests.inputs.support import read
@@ -25,7 +25,7 @@ class Bucket(BaseHTTPRequestHandler):
         key, query = unquote(url.path).removeprefix("/b").lstrip("/"), dict(parse_qsl(url.query))
         status, body, headers = 200, self.server.objects.get(key), {}
         if fault := self.server.fault(self.command, key or query.get("prefix", "")):
-            status, body = fault, b""
+            status, body = fault, self.server.error
         elif not key:
             body = self.listing(query).encode()
         elif body is None:
@@ -52,6 +52,9 @@ class Bucket(BaseHTTPRequestHandler):
 
     def listing(self, query):
         prefix, found = query.get("prefix", ""), {}
+        if self.server.starts_empty and "continuation-token" not in query:
+            more = "<IsTruncated>true</IsTruncated><NextContinuationToken>2</NextContinuationToken>"
+            return f"<ListBucketResult><KeyCount>0</KeyCount>{more}</ListBucketResult>"
         for key, body in sorted(self.server.objects.items()):
             if key.startswith(prefix) and key > query.get("start-after", ""):
                 if "delimiter" in query and (end := key.find("/", len(prefix)) + 1):
@@ -67,6 +70,11 @@ class Bucket(BaseHTTPRequestHandler):
         pass
 
 
+def objects_in(folder):
+    files = (path for path in folder.rglob("*") if path.is_file())
+    return {str(path.relative_to(folder)): path.read_bytes() for path in files}
+
+
 @pytest.fixture
 def store(tmp_path, monkeypatch):
     (tmp_path / "plain").mkdir()
@@ -74,9 +82,9 @@ def store(tmp_path, monkeypatch):
     sp.save_npz(tmp_path / "a.npz", sp.csr_array([[5]]))
     write_deltalake(tmp_path / "delta", LINES)
     with ThreadingHTTPServer(("127.0.0.1", 0), Bucket) as server:
-        files = (path for path in tmp_path.rglob("*") if path.is_file())
-        server.objects = {str(path.relative_to(tmp_path)): path.read_bytes() for path in files}
+        server.objects = objects_in(tmp_path)
         server.fault = lambda verb, key: None
+        server.error, server.starts_empty = b"", False
         for name in [name for name in os.environ if name.startswith("AWS_")]:
             monkeypatch.delenv(name)
         for setting in environment(server.server_port).items():
@@ -130,3 +138,20 @@ def test_an_empty_object_may_mark_a_folder(store):
     assert read("s3://b/plain/") == {"u": {"a": 5}}
     with pytest.raises(BadInput, match="part of the Delta table s3://b/delta"):
         read("s3://b/" + next(key for key in store.objects if key.startswith("delta/part")))
+
+
+def test_an_empty_first_page_hides_no_folder(store, tmp_path):
+    lines = pa.table({"uid": ["u", "v"], "item": ["a", "a"], "shop": ["x", "x"]})
+    write_deltalake(tmp_path / "parted", lines, partition_by=["shop"])
+    DeltaTable(tmp_path / "parted").delete("uid = 'v'")
+    store.objects, store.starts_empty = objects_in(tmp_path), True
+    assert read("s3://b/parted/shop=x", value_column="none") == {"u": {"a": 1}}
+    assert read("s3://b/plain") == {"u": {"a": 5}}
+
+
+def test_an_object_that_may_not_be_read_is_no_outage(store):
+    store.objects["a.csv"] = b"user,item\n" + b"u,a\n" * 100
+    store.error = b"<Error><Code>InvalidObjectState</Code></Error>"
+    store.fault = lambda verb, key: verb == "GET" and key == "a.csv" and 403
+    with pytest.raises(BadInput, match="GetObject"):
+        read("s3://b/a.csv")

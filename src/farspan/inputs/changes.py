@@ -16,8 +16,11 @@ MARKERS = {
     ),
     r"op|op_type": r"[+-]?[ud]",  # AWS DMS. Other tables have such a column too, with words in it.
     r"__\$operation": r"[134]",
-    r"__deleted|_(fivetran|metadata)_deleted|_(hoodie|peerdb)_is_deleted": r"true|t|1",
-    r"_(ab_cdc|sdc)_deleted_at": r"\d.*",  # Airbyte, Singer
+    # A leading underscore or `dbt_` marks a column as a tool's own, and not the table's.
+    r"(_|dbt_)(.*_)?deleted": r"true|t|1",
+    r"(_|dbt_)(.*_)?(active|current)": r"false|f|0",
+    # A version that still holds may end on a day such as 9999-12-31.
+    r"(_|dbt_)(.*_)?(deleted_at|valid_to|end_at)": r"(1\d|20[0-8]).*",
 }
 
 

@@ -3,7 +3,7 @@
 import re
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
-from itertools import product
+from itertools import combinations, product
 
 import pyarrow as pa
 
@@ -11,7 +11,7 @@ from farspan.errors import BadInput
 from farspan.inputs.changes import check_no_change, markers_among
 from farspan.inputs.days import Days, days_of
 from farspan.inputs.entries import Heading, Source, Where
-from farspan.inputs.options import ReadOptions
+from farspan.inputs.options import NO_COLUMN, ReadOptions, UsersOnly
 from farspan.inputs.partitions import Partition, check_id
 from farspan.inputs.roles import (
     ROLES,
@@ -21,6 +21,8 @@ from farspan.inputs.roles import (
     find_column,
     is_period,
     role_of,
+    same_column,
+    user_column,
 )
 
 
@@ -60,6 +62,8 @@ class Choice:
 
     def describe(self) -> str:
         named = [f"{role} from column {n!r}" for role, n in zip(ROLES, self.names, strict=False)]
+        if self.names[1] == NO_COLUMN:
+            return named[0]
         return ", ".join([*named, "each line counts 1"][:3])
 
 
@@ -87,7 +91,12 @@ def choose(
         not_values=[at for at, v in constants.items() if not re.fullmatch(r"-?[\d.]*", v or "")],
         idle=[*idle, *markers, *periods, *([] if day is None else [day])],
     )
-    positions = choose_columns(name, every, options, layout)
+    user = user_column(name, names, options) if isinstance(options, UsersOnly) else None
+    if user is None:
+        positions = choose_columns(name, every, options, layout)
+    else:  # a constant stands in for the item
+        positions, constants[len(every)] = [user, len(every)], "0"
+        every.append(NO_COLUMN)
     chosen, order = (
         tuple(every[at] for at in positions),
         [*dict.fromkeys([*index, *range(len(names))])],
@@ -150,6 +159,25 @@ def _check_same_order(sources: Sequence[Source]) -> None:
                 "parts of one table, give positions with --user-column, --item-column and "
                 "--value-column, and otherwise give each a header"
             )
+
+
+def check_same_columns(sources: Sequence[Source], options: ReadOptions) -> None:
+    """Raise BadInput if the names in one load's tables lead to different columns for a role.
+
+    Tables in memory may name a column differently, unless one has the other's column too.
+    """
+    asked = asked_columns(options)
+    named = {(s.heading, s.roles): s for s in sources if s.heading and s.heading.header != "none"}
+    for ((left, _), first), ((right, _), second) in combinations(named.items(), 2):
+        for role, one, other in zip(ROLES, first.roles, second.roles, strict=False):
+            if asked[role] is not None or same_column(one, other):
+                continue
+            if (first.identity and second.identity) or one in right.names or other in left.names:
+                raise BadInput(
+                    f"the {role} would be the column {one!r} in {first.name}, but {other!r} in "
+                    f"{second.name}; give its name or position with --{role}-column, or load "
+                    "them separately"
+                )
 
 
 def check_same_headers(sources: Sequence[Source]) -> None:

@@ -27,6 +27,8 @@ def days_of(column: pa.Array, where: Where) -> Days:
     if pa.types.is_timestamp(column.type) or pa.types.is_date(column.type):
         days: Days = column.to_numpy(zero_copy_only=False).astype("datetime64[D]")
         return days
+    if pa.types.is_floating(column.type):
+        column = _from_floats(column.to_numpy(), where)
     encoded = column.cast(pa.large_string()).dictionary_encode()
     texts, positions = encoded.dictionary, encoded.indices.to_numpy()
     days = np.fmin(_from_text(texts), _from_numbers(texts))
@@ -52,15 +54,31 @@ def _from_text(texts: pa.Array) -> Days:
     return np.asarray(local + shift.astype("timedelta64[D]"))
 
 
+def _from_floats(numbers: NDArray[np.floating], where: Where) -> pa.Array:
+    """Whole numbers. Every day and every time is beyond those that float32 holds exactly."""
+    reject(
+        ~(np.abs(numbers) < 2.0**63) if numbers.itemsize == 8 else np.ones(len(numbers), bool),
+        where,
+        lambda i: (
+            f"{numbers[i]} in {numbers.dtype} is not a day or a time, or may be rounded from "
+            "another; export days as dates, integers or text"
+        ),
+    )
+    return pa.array(numbers.astype(np.int64))
+
+
 def _from_numbers(texts: pa.Array) -> Days:
-    """From 1989 to 2039, a date's digits and Unix's time in each unit lie far apart."""
-    is_number = pc.match_substring_regex(texts, r"^\d{1,19}(\.\d*)?(e\+?\d\d?)?$")
-    numbers = np.asarray(pc.if_else(is_number, texts, "0").cast(pa.float64()))
+    """From 1989 to 2039, a date's digits and Unix's time in each unit lie far apart.
+
+    A number with an exponent is none of these, since printing may have rounded it.
+    """
+    whole = pc.struct_field(pc.extract_regex(texts, r"^(?P<whole>\d{1,19})(?:\.\d*)?$"), "whole")
+    numbers = np.asarray(whole.fill_null("0").cast(pa.uint64()))
     digits = np.where((DATES[0] <= numbers) & (numbers < DATES[1]), numbers, 0).astype(np.int64)
     days = _dates(digits // 10_000, digits // 100 % 100, digits % 100)
     for unit in UNITS:
         fits = (TIMES[0] * unit <= numbers) & (numbers < TIMES[1] * unit)
-        days[fits] = (numbers[fits] // (unit * DAY_S)).astype(np.int64).astype("datetime64[D]")
+        days[fits] = (numbers[fits] // int(unit * DAY_S)).astype(np.int64).astype("datetime64[D]")
     return days
 
 

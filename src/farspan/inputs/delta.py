@@ -29,7 +29,7 @@ def _naming_faults() -> Iterator[None]:
 
 @_naming_faults()
 def open_delta(folder: File, options: ReadOptions, chosen: Mapping[str, str | None]) -> Source:
-    """The chosen partitions of the latest version. The source keeps to that one."""
+    """The chosen partitions of the latest version. The whole load keeps to that one."""
     from deltalake import DeltaTable
 
     if folder.url_has_settings:  # deltalake would ignore them, and go to another server
@@ -50,6 +50,9 @@ def open_delta(folder: File, options: ReadOptions, chosen: Mapping[str, str | No
             yield batch, min(1.0, seen / rows)
 
     table = DeltaTable(folder.url)
+    version = folder.table_versions.setdefault(folder.identity(), table.version())
+    if version != table.version():
+        table.load_as_version(version)
     check_log(folder / "_delta_log", table.version())
     metadata = table.metadata()
     # Another format's log beside it may be the newer one, unless the table itself writes that.

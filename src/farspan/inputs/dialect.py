@@ -13,13 +13,14 @@ from typing import TypeAlias
 from farspan.errors import BadInput
 from farspan.inputs.fields import Syntax, name_delimiter, parse_delimiter
 from farspan.inputs.lines import LineBlock
-from farspan.inputs.options import ReadOptions
+from farspan.inputs.options import ReadOptions, UsersOnly
 from farspan.inputs.roles import asked_columns, role_of
 
 DELIMITERS = ("\t", ";", ",", "|")
 ONLY_BY_OPTION = ("::", "\x01", ":", " ")  # names hold these too often for a file to prove them
 SAMPLE_LINES = 1000
 COMMENT = r"[#%]+\s.*|sep=.?"
+DATE = r"\d{4}-\d\d-\d\d|\d\d?[./]\d\d?[./]\d{4}"
 RULE = r"[-=]+"  # a field of a line that is drawn across a table
 WORDS = r"[^\W\d]{2}[^\d@]*(\d{1,3}([_ -]\D*)?)?"  # as in `isbn10`, or `ga360_id`
 NUMBER = r"(?i)[+-]?([.,]?\d([\d.,]|[ '\xa0\u202f]\d{3})*(e[+-]?\d+)?|nan|inf(inity)?)"
@@ -51,6 +52,8 @@ def sniff(head: LineBlock, options: ReadOptions) -> Dialect:
     sample = _sample(head, syntax)
     start = _named_header(sample, options)
     has_header = True if start is not None else options.header
+    if isinstance(options, UsersOnly) and {len(fields) for _, fields in sample} == {1}:
+        start = 0
     if start is None:
         texts = head.text.split("\n")
         start = next(
@@ -68,7 +71,7 @@ def sniff(head: LineBlock, options: ReadOptions) -> Dialect:
     if has_header is None:
         has_header = _is_header(head.place(line), first, rest, options)
     title_lines = head.first_line - 1 + line
-    _check_title(head, sample[:start], first, has_header, title_lines)
+    _check_title(head, sample[:start], first, rest, has_header, title_lines)
     if not has_header:
         names = [str(at + 1) for at in range(len(first))]
         return Dialect(syntax, names, False, title_lines, title_lines, [first, *rest])
@@ -110,7 +113,16 @@ def _find_delimiter(head: LineBlock, options: ReadOptions) -> str:
         passing = ([each for each in delimiters if test(samples[each])] for test in tests)
         return next(filter(None, passing), [])
 
-    found = those(DELIMITERS, has_header, has_values)
+    if isinstance(options, UsersOnly) and not any(
+        each in head.text for each in (*DELIMITERS, *ONLY_BY_OPTION)
+    ):
+        return ","  # a list of users
+    found = those(DELIMITERS, has_header)
+    if not found and len(found := those(DELIMITERS, has_values)) == 1 and found != ["\t"]:
+        # Ids often hold a pipe, as in `auth0|17`, and never a tab.
+        found += [
+            each for each in "\t;," if each not in found and _splits_too(head, each, found[0])
+        ]
     if not found:
         if others := those(ONLY_BY_OPTION, has_header, has_values):
             raise _no_delimiter(head, "no tab, semicolon, comma or pipe explains it", others[0])
@@ -124,6 +136,21 @@ def _find_delimiter(head: LineBlock, options: ReadOptions) -> str:
     return found[0]
 
 
+def _splits_too(head: LineBlock, rival: str, delimiter: str) -> bool:
+    """Whether every line has it equally often, apart from quotes, numbers and prose."""
+    lines = re.sub('"[^"]*"', "x", head.text).split("\n")[:SAMPLE_LINES]
+    counts = {
+        sum(
+            re.sub("[,;] ", "", field).strip().count(rival)
+            for field in line.split(delimiter)
+            if not is_number(field.strip())
+        )
+        for line in lines
+        if line.strip() and not re.fullmatch(COMMENT, line)
+    }
+    return len(counts) == 1 and counts != {0}
+
+
 def _no_delimiter(head: LineBlock, cause: str, example: str = ";") -> BadInput:
     line, text = next(line for line in enumerate(head.text.split("\n")) if line[1].strip())
     return BadInput(
@@ -134,14 +161,21 @@ def _no_delimiter(head: LineBlock, cause: str, example: str = ";") -> BadInput:
 
 def known_names(fields: Sequence[str], options: ReadOptions) -> int:
     """How many roles the fields name."""
+    return len(_named_roles(fields, options))
+
+
+def _named_roles(fields: Sequence[str], options: ReadOptions) -> set[str | None]:
     asked = {n: role for role, n in asked_columns(options).items() if n and not n.isdecimal()}
-    return len({asked.get(field) or role_of(field) for field in fields} - {None})
+    return {asked.get(field) or role_of(field) for field in fields} - {None}
 
 
 def _named_header(sample: Sample, options: ReadOptions) -> int | None:
     """The first record that names two roles. Below the first line, one with numbers is data."""
     for at, (_, fields) in enumerate(sample if options.header is not False else []):
         if not (at and any(map(is_number, fields))) and known_names(fields, options) >= 2:
+            return at
+        is_first = not (at or any(map(is_number, fields)))
+        if is_first and isinstance(options, UsersOnly) and "user" in _named_roles(fields, options):
             return at
     return None
 
@@ -152,7 +186,12 @@ def _is_title(fields: Sequence[str], text: str) -> bool:
 
 
 def _check_title(
-    head: LineBlock, title: Sample, first: list[str], has_header: bool, lines: int
+    head: LineBlock,
+    title: Sample,
+    first: list[str],
+    rest: list[list[str]],
+    has_header: bool,
+    lines: int,
 ) -> None:
     """No line that could be a record is skipped without an option."""
     texts, width = head.text.split("\n"), len(first)
@@ -163,13 +202,29 @@ def _check_title(
             fits = len(fields) == width and sum(map(bool, fields)) >= min(width, 3)
         else:
             fits = any(texts[line].count(delimiter) == width - 1 for delimiter in DELIMITERS)
-        if fits and not is_comment:
+        if not is_comment and (fits or _reads_as_data(texts[line], rest)):
             raise BadInput(
                 f"{head.place(line)}: {texts[line]!r:.80} may be data, but the table seems to "
                 f"start at line {lines + 1}; if it does, pass --skip-lines {lines}"
                 + (", and if that line is data too, --no-header" if has_header else "")
                 + (", and if not, quote its first field" if texts[line][:1] in ("#", "%") else "")
             )
+
+
+def _reads_as_data(line: str, table: list[list[str]]) -> bool:
+    """Whether a delimiter splits it into two ids, of any width. A title is prose or a label."""
+    ids = {stem(text) for fields in table for text in fields if not is_number(text)}
+    for delimiter in DELIMITERS:
+        fields = [
+            text for each in re.split(rf"[{delimiter}](?! )", line) if (text := each.strip(' "'))
+        ]
+        if len(fields) < 2 or fields[0].endswith(":"):
+            continue
+        is_label = " " in fields[0] and stem(fields[0]) not in ids
+        undated = [text for text in fields if not re.match(DATE, text)]
+        if any(map(is_number, fields[2:])) or (len(undated) > 1 and not is_label):
+            return True
+    return False
 
 
 def is_rule(fields: Sequence[str]) -> bool:

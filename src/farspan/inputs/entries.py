@@ -56,7 +56,7 @@ class Source:
     heading: Heading | None = None
     partitions: Sequence[Mapping[str, str | None]] = ()  # the values of each that it spans
     identity: object = None  # of its file or table, and of the ids or value that folders add
-    beside_empty: str = ""  # a folder of its load that has no files, and no marker
+    beside_empty: str = ""  # says which folder or file of its load may be empty by mistake
     maybe_spent: bool = False  # a stream without rows, as one is that has been read before
     counts_from_0: bool = False  # an svmlight file's size line says so, unless an option does
     small: bool = False  # it has a few chunks at most, and is worth a thread of its own

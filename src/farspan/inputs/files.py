@@ -38,6 +38,7 @@ class File:
     dated: str | None = None  # the name of a folder of the load that it is in, if that is a date
     finished: bool = False  # its writer left a marker that says so
     decimal_marks: dict[str, str] = field(default_factory=dict)  # of its load; see `Numbers`
+    table_versions: dict[object, int] = field(default_factory=dict)  # of its load's Delta tables
 
     def __str__(self) -> str:
         return self.name
@@ -68,9 +69,13 @@ class File:
         return status.st_dev, status.st_ino or os.path.realpath(self.path)
 
     def type(self) -> pyarrow.fs.FileType:
-        """In a store, an empty object may mark a folder of the same name."""
+        """In a store, only a listing shows for sure whether it is a folder.
+
+        An empty object may mark one of the same name. And Arrow looks for a folder only on the
+        first page of its keys, which may be empty.
+        """
         info = self.system.get_file_info(str(self.path))
-        if info.is_file and not info.size and not self.is_local:
+        if not (self.is_local or info.size or info.type == pyarrow.fs.FileType.Directory):
             below = pyarrow.fs.FileSelector(str(self.path), allow_not_found=True)
             if self.system.get_file_info(below):
                 return pyarrow.fs.FileType.Directory

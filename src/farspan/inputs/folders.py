@@ -17,6 +17,7 @@ from pyarrow.fs import FileType
 from farspan.errors import BadInput
 from farspan.inputs import partitions, unfinished
 from farspan.inputs.files import File, locate
+from farspan.inputs.manifests import Manifest, check_listed, manifests_in
 from farspan.inputs.partitions import Partition, is_date, is_partition
 from farspan.inputs.roles import is_time, role_of
 
@@ -67,8 +68,9 @@ class Walker:
         self._markers: dict[str, dict[str, FileType]] = {}
         self._denied: set[str] = set()  # folders that may have a Delta log for all that is known
         self._arriving: dict[str, dict[str, str]] = {}
+        self._manifests: dict[str, list[Manifest]] = {}
         self._hidden: File | None = None  # passed over in this walk, though it may hold rows
-        self.empty: File | None = None  # a folder without a marker
+        self.empty = ""  # says which folder has neither files nor a marker
         self._needs_markers = full  # or else its writer is seen to leave them
 
     def walk(self, root: File) -> list[Found]:
@@ -83,7 +85,7 @@ class Walker:
         if not found and self._hidden:
             raise _only_hidden(root, self._hidden)
         if self.empty and self._needs_markers:
-            raise may_have_failed(str(self.empty))
+            raise may_have_failed(self.empty)
         if all(each.delta is None for each in found):
             self._check_surroundings(root, kind)
         unmarked = (each.place for each in found if not each.place.finished)
@@ -142,24 +144,38 @@ class Walker:
         elif kind == FileType.Directory:
             check_plain(place, listing)
             unfinished.check_finished(place, listing)
-            manifests = unfinished.checked_manifests(place, listing)
-            listing = {name: kind for name, kind in listing.items() if name not in manifests}
+            manifests = manifests_in(place, listing)
+            for manifest in manifests:
+                del listing[manifest.file.path.name]
             folder = self._with_partition(place, place.path.name, named)
             finished = place.finished or SUCCESS in listing
             self._needs_markers |= SUCCESS in listing
-            shown = {name: kind for name, kind in listing.items() if not re.fullmatch(HIDDEN, name)}
+            shown = _shown(place, listing)
             hidden = [n for n in listing if n not in shown and not re.fullmatch(NO_DATA, n)]
             if hidden:
                 self._hidden = folder / hidden[-1]
             if hidden and not (shown or named):
                 raise _only_hidden(place, folder / hidden[-1])
             if not (shown or finished):
-                self.empty = place
+                self.empty = f"the folder {place} has no files and no {SUCCESS}"
+            found: list[Found] = []
             for name, kind in shown.items():
-                yield from self._walk(replace(folder / name, finished=finished), kind)
+                found += self._walk(replace(folder / name, finished=finished), kind)
+            manifests += self._manifests_above(place) if named else []
+            check_listed(manifests, place, {each.place.path: each.place for each in found})
+            yield from found
         else:
             wrong = "does not exist" if kind == FileType.NotFound else "is not a regular file"
             raise BadInput(f"{place} {wrong}")
+
+    def _manifests_above(self, place: File) -> Iterator[Manifest]:
+        """Those of the table that it is a partition of."""
+        while is_partition(place.path.name):
+            if (place := place.parent).url not in self._manifests:
+                self._manifests[place.url] = []
+                with _unless_denied():
+                    self._manifests[place.url] = manifests_in(place, place.names())
+            yield from self._manifests[place.url]
 
     def _below_partitions(self, place: File) -> File:
         """Adds the partition folders above it. Past another folder, only known names count."""
@@ -212,11 +228,24 @@ class Walker:
         return self._markers[folder.url]
 
 
-def may_have_failed(folder: str) -> BadInput:
+def may_have_failed(finding: str) -> BadInput:
     return BadInput(
-        f"the folder {folder} has no files and no {SUCCESS}, so its export may have failed; "
-        "write it again, or if it has no rows, remove it"
+        f"{finding}, so its export may have failed; write it again, or if it has no rows, remove it"
     )
+
+
+def _shown(folder: File, listing: Mapping[str, FileType]) -> dict[str, FileType]:
+    """An underscore hides a partition too, unless all have one: then it is in the column's name."""
+    shown = {name: kind for name, kind in listing.items() if not re.fullmatch(HIDDEN, name)}
+    plain = {name: kind for name, kind in shown.items() if not name.startswith("_")}
+    if any(map(is_partition, plain)):
+        return plain
+    if plain and plain != shown:
+        raise BadInput(
+            f"{folder / min(shown.keys() - plain.keys())} may be hidden, or a partition; "
+            "to skip it put . before its name, and to read it remove the underscore"
+        )
+    return shown
 
 
 def _only_hidden(folder: File, example: File) -> BadInput:

@@ -17,6 +17,7 @@ from farspan.inputs.files import File
 
 BLOCK_CHARACTERS = 2**23
 MAX_QUOTED_LINES = 1000
+MARK = "\ufeff"  # of the byte order
 
 
 @dataclass(frozen=True)
@@ -49,8 +50,15 @@ def read_blocks(
                 text += lines.readline()
                 if '"' in text and text.count('"') % 2:
                     text += _rest_of_quote(lines)
+                if MARK in text:  # most codecs keep it, and files that were joined have several
+                    text = text.removeprefix(MARK).replace(f"\n{MARK}", "\n")
                 yield LineBlock(file.name, text, line, raw.tell() / raw.size())
                 line += text.count("\n")
+                if file.finished and text.rpartition("\n")[2]:
+                    raise BadInput(
+                        f"{file}, line {line}: this last line has no end, unlike those that a job "
+                        "writes, so the file may be cut short; copy it again, or end that line"
+                    )
         except (UnicodeError, LookupError) as error:
             raise BadInput(
                 f"{file} cannot be read as {encoding} ({error}); "

@@ -28,3 +28,7 @@ class ReadOptions(Spec, frozen=True, kw_only=True):
     decimal: Literal[".", ","] | None = None
     encoding: str = "utf-8-sig"
     verbatim_ids: bool = False  # accept ids that look damaged, such as 7.0 and \N
+
+
+class UsersOnly(ReadOptions, frozen=True, kw_only=True):
+    """The options of an erasure, whose tables need no column but that of the users."""

@@ -9,12 +9,13 @@ from typing import NamedTuple
 from urllib.parse import unquote
 
 from farspan.errors import BadInput
-from farspan.inputs.roles import is_time
+from farspan.inputs.roles import is_time, role_of
 
 # How Hive, DuckDB, pandas, R and databases write a gap, and how a float is printed.
 GAP = r"(?i)|null|none|nan|nat|na|n/a|<na>|\\n"
 FLOAT = r"(?i)[+-]?(\d+\.0*|\d+(\.\d+)?e[+-]\d+|\d\.\d+e\d+|inf(inity)?)"
 DATE = r"(\d{4})([-/_.]?)(\d\d)\2(\d\d)([-T _]?\d\d.*)?|(\d{4})-(\d\d?)(-(\d\d?))?"
+WHOLE_DATE = r"20\d\d([-/_.]?)(0[1-9]|1[0-2])\1(0[1-9]|[12]\d|3[01])([-T _]\d\d.*|[01]\d|2[0-3])?"
 DATED_FOLDERS = r"/(20\d\d)(?:(0[1-9]|1[0-2])([0-3]\d)|[-/_.](0?[1-9]|1[0-2])[-/_.]([0-3]?\d))(?=/)"
 
 
@@ -47,16 +48,22 @@ def date_in(folder: PurePosixPath) -> str | None:
 
 def day_of_path(folder: PurePosixPath) -> dict[str, str | None]:
     """The partitions, or else the dated folders, that say which day its lines are of."""
+    dated: dict[str, str | None] = {}
     with suppress(UnicodeError):
         values = dict(filter(None, map(parse, folder.parts)))
-        if states_day(values):
-            return {name: value for name, value in values.items() if _stated(name, value)}
-    return {"folder's date": day} if (day := date_in(folder)) else {}
+        dated = {name: value for name, value in values.items() if _stated(name, value)}
+    if states_day(dated):
+        return {name: value for name, value in dated.items() if is_time(name)}
+    return {"folder's date": day} if (day := date_in(folder)) else _whole_dates(dated)
 
 
 def states_day(values: Mapping[str, str | None]) -> bool:
-    """Whether partitions say which day their lines are of."""
-    return any("day" in _stated(name, value) for name, value in values.items())
+    """Whether partitions with a time's name say which day their lines are of."""
+    return any(map(is_time, _whole_dates(values)))
+
+
+def _whole_dates(values: Mapping[str, str | None]) -> dict[str, str | None]:
+    return {name: value for name, value in values.items() if "day" in _stated(name, value)}
 
 
 def check_id(file: str, role: str, name: str, value: str | None) -> None:
@@ -84,10 +91,11 @@ def check_day(source: str, values: Mapping[str, str | None], day: date) -> None:
 
 
 def _stated(name: str, value: str | None) -> dict[str, int]:
-    """The year, the month and the day, as far as a partition gives them."""
+    """The year, the month and the day, as far as a partition gives them, under any name."""
     parts = "year", "month", "day"
     stated: dict[str, str | None] = {}
-    if is_time(name) and (found := re.fullmatch(DATE, value or "")):
+    is_dated = is_time(name) or (not role_of(name) and re.fullmatch(WHOLE_DATE, value or ""))
+    if is_dated and (found := re.fullmatch(DATE, value or "")):
         numbers = found.group(1, 3, 4) if found[1] else found.group(6, 7, 9)
         stated = dict(zip(parts, numbers, strict=True))
     elif name.lower() == "month" and re.fullmatch(r"\d{6}", value or ""):

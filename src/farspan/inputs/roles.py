@@ -52,6 +52,13 @@ DEFAULT_TIMES = 4  # such as 1 and 9999999999, which stand for none
 UNITS = (1, 1e3, 1e6, 1e9)  # in a second
 # Names of people's addresses, which must not leave the site as items.
 PERSONAL = r"(.*_)?(e_?mail|mail|phone|login|msisdn)(_?address|_(id|number|hash|sha\d+|md5))?"
+AN_ID = r".+(id|_(key|no|nr|num|number|code))"
+# Such an id is of something that many users and items share, or of the line itself.
+OTHER_ID = (
+    r"(.*_)?(order|invoice|transaction|txn|line|row|event|session|request|visit|review|rating"
+    r"|store|shop|category|campaign|region|country|zip|postal|currency|status)_?[a-z]+"
+    r"|(.*_)?(paid|valid)"
+)
 LINE_NUMBER = r"index|unnamed_0|level_0|index_level_\d+"
 
 
@@ -164,6 +171,12 @@ def choose_columns(
             chosen |= _by_position(open_roles, spare, layout)
         elif open_roles:
             chosen |= _by_order(open_roles, spare, names, chosen, layout)
+        left = [names[at] for at in spare if at not in [*chosen.values(), *layout.partitions]]
+        ids = [name for name in left if _may_be_an_id(name)]
+        for role in ROLES[:2]:  # namesakes would be one, where an id beside them tells them apart
+            rivals = [name for name in ids if role_of(name) in (role, None)]
+            if rivals and role not in given and _is(".*name", names[chosen[role]]):
+                raise _Doubt(f"{[names[chosen.pop(role)], *rivals]} could each be the {role}")
     except _Doubt as doubt:
         unsettled = [role for role in roles if role not in chosen]
         counting = f"; --value-column {NO_COLUMN} counts lines" if "value" in unsettled else ""
@@ -173,6 +186,21 @@ def choose_columns(
             + f" (a name or a position from 1{counting})"
         ) from None
     return [chosen[role] for role in roles if role in chosen]
+
+
+def user_column(file: str, names: Sequence[str], options: ReadOptions) -> int | None:
+    """Its position, if an option says it, or its name, or if there is no other column."""
+    if options.user_column is not None:
+        return find_column(file, names, "user", options.user_column)
+    named = [at for at, name in enumerate(names) if role_of(name) == "user"]
+    if len(named) == 1 and not (_is(".*name", names[named[0]]) and any(map(_may_be_an_id, names))):
+        return named[0]
+    return 0 if list(names) == ["1"] else None  # one column without a header
+
+
+def same_column(name: str, other: str) -> bool:
+    """Whether two names differ only as `user` and `userId` do."""
+    return _letters(name).removesuffix("id") == _letters(other).removesuffix("id")
 
 
 def _by_name(role: str, names: Sequence[str], taken: Collection[int]) -> dict[str, int]:
@@ -250,6 +278,11 @@ def _words(name: str) -> list[str]:
 
 def _is(pattern: str, name: str) -> bool:
     return re.fullmatch(pattern, "_".join(_words(name))) is not None
+
+
+def _may_be_an_id(name: str) -> bool:
+    """Of the user or the item."""
+    return _is(AN_ID, name) and not _is(OTHER_ID, name)
 
 
 def _speaks_against(name: str, role: str) -> bool:

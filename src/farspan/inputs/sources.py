@@ -18,20 +18,29 @@ import pyarrow as pa
 
 from farspan.errors import BadInput, Unavailable
 from farspan.inputs.arrays import open_matrix, open_npy, open_npz
-from farspan.inputs.choice import check_all_or_no_values, check_same_headers, check_same_roles
+from farspan.inputs.choice import (
+    check_all_or_no_values,
+    check_same_columns,
+    check_same_headers,
+    check_same_roles,
+)
 from farspan.inputs.delimited import open_delimited
 from farspan.inputs.delta import open_delta
 from farspan.inputs.entries import Entries, Source
 from farspan.inputs.files import URL, File, State, locate, shown
-from farspan.inputs.folders import Found, Walker
+from farspan.inputs.folders import Found, Walker, may_have_failed
 from farspan.inputs.matrix_market import open_matrix_market
-from farspan.inputs.options import Format, ReadOptions
+from farspan.inputs.options import Format, ReadOptions, UsersOnly
 from farspan.inputs.partitions import day_of_path, states_day
 from farspan.inputs.repeated import check_no_repeats
+from farspan.inputs.roles import is_time
 from farspan.inputs.svmlight import open_svmlight
 from farspan.inputs.tables import open_arrow, open_frame, open_parquet
 from farspan.inputs.threads import map_ahead
 from farspan.inputs.unfinished import check_no_rewrite
+
+Shared = dict[str, Any]
+"""The fields of `File` that are one object for all files of a load."""
 
 FORMATS: dict[Format, tuple[Callable[[File, ReadOptions], Source], tuple[str, ...]]] = {
     "parquet": (open_parquet, (".parquet", ".pq")),
@@ -71,18 +80,28 @@ OUTAGE = (
 )
 
 
-def open_sources(data: Any, options: ReadOptions, full: bool = False) -> list[Source]:
-    """Open one load: a path or URL, a matrix, an Arrow table or data frame, or a list of these."""
+def open_sources(
+    data: Any, options: ReadOptions, full: bool = False, users_only: bool = False
+) -> list[Source]:
+    """Open one load: a path or URL, a matrix, an Arrow table or data frame, or a list of these.
+
+    A `full` load drops the rows that it lacks. With `users_only`, the items may be made up.
+    """
+    options = UsersOnly(**msgspec.structs.asdict(options)) if users_only else options
     parts = list(_flattened(data))
     walker = Walker((shown(part) for part in parts if isinstance(part, str | os.PathLike)), full)
-    decimal_marks: dict[str, str] = {}  # of all its files
-    sources = [source for part in parts for source in _open(part, options, walker, decimal_marks)]
+    shared: Shared = {"decimal_marks": {}, "table_versions": {}}
+    sources = [source for part in parts for source in _open(part, options, walker, shared)]
     check_no_repeats(sources)
     check_no_rewrite([each.name for each in sources if each.identity])
     check_same_roles(sources)
     check_same_headers(sources)
     check_all_or_no_values(sources)
-    return [replace(each, beside_empty=str(walker.empty or "")) for each in sources]
+    check_same_columns(sources, options)
+    empty = next(filter(None, (each.beside_empty for each in sources)), "")
+    if empty and full:
+        raise may_have_failed(empty)
+    return [replace(each, beside_empty=walker.empty or empty) for each in sources]
 
 
 def readings(sources: Sequence[Source]) -> list[str]:
@@ -124,16 +143,15 @@ def _flattened(data: Any) -> Iterator[Any]:
         yield data
 
 
-def _open(
-    data: Any, options: ReadOptions, walker: Walker, decimal_marks: dict[str, str]
-) -> Iterator[Source]:
+def _open(data: Any, options: ReadOptions, walker: Walker, shared: Shared) -> Iterator[Source]:
     if hasattr(data, "__arrow_c_stream__"):
         yield _opened("the table", "arrow", partial(open_frame, data, options))
     elif not isinstance(data, str | os.PathLike):
         yield open_matrix(data)
     else:
         with naming_damage(shown(data), "a file or folder"):
-            found = walker.walk(named := replace(locate(data), decimal_marks=decimal_marks))
+            found = walker.walk(named := locate(data))
+        found = [Found(replace(place, **shared), delta) for place, delta in found]
         alone = all(each.place.is_local for each in found)
         try:
             if not options.format:
@@ -173,6 +191,9 @@ def _open_found(options: ReadOptions, found: Found) -> Source:
     source = _open_file(file, options) if delta is None else _open_table(file, options, delta)
     above = {name: partition.value for name, partition in file.partitions.items()}
     identity = file.identity(), *(above.get(column) for column in source.roles)
+    for name, partition in file.partitions.items():  # these say least about the lines' day
+        if (partition.outside or name in source.roles) and not is_time(name):
+            del above[name]
     folder = file.path.parent if delta is None else file.path
     if file.dated:
         above = {"date": file.dated} | above
@@ -195,7 +216,10 @@ def _open_file(file: File, options: ReadOptions) -> Source:
             0 if state.size_bytes and kind in TEXTS and file.is_hollow() else state.size_bytes
         )
     if not size_bytes and file.finished:  # Spark writes one for a task that had no rows
-        return _no_rows(file.name)
+        if state.size_bytes or not (kind or file.compression):
+            return _no_rows(file.name)
+        if kind in ("csv", "svmlight") and not file.compression:  # any other has some bytes
+            return replace(_no_rows(file.name), beside_empty=f"{file} is empty")
     if not size_bytes:
         raise BadInput(
             f"{file} is empty, so its export may have failed; a table without rows needs a header"
@@ -227,7 +251,7 @@ def _open_file(file: File, options: ReadOptions) -> Source:
 def _check_not_packed(file: File, kind: Format) -> None:
     """Names the cause, where a file cannot be read since it is not what its name says."""
     with naming_damage(file.name, "a file"), file.open() as raw:
-        start = raw.read(8)
+        start = raw.read(2**16)  # Arrow loses the error of a store if that is longer
     for signature, (tool, ending) in SIGNATURES.items():
         is_expected = tool == file.compression or (tool, kind) == ("zip", "npz")
         if start.startswith(signature) and not is_expected:

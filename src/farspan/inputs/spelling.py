@@ -17,19 +17,20 @@ MISSING = "is missing"
 REWRITTEN = "is a number as a spreadsheet or float prints it, and would not match the plain one"
 INVISIBLE = "has a null, no-break or zero-width character, and would not match one that looks alike"
 DECOMPOSED = "is not in Unicode's composed form (NFC), and would not match one that looks alike"
+WRAPPED = "is wrapped as Python prints bytes or a spreadsheet a formula, unlike the plain one"
 NUMBER = r"^[+-]?\d[\d.,' ]*$"
-GAP = r"^(?i:na|n/a|nan|null|none|nil)$"
+GAP = r"^(?i:na|n/a|nan|null|none|nil|undefined)$"
 ANYWHERE = {
     r"^(\\{1,2}N|NULL|#(N/A|DIV/0!|VALUE!|REF!|NAME\?|NUM!|NULL!)|<NA>|\(null\))$": MISSING,
-    r"^[+-]?\d+([.,]\d+)?[eE][+-]\d+$": REWRITTEN,
+    r"^[+-]?\d+([.,]\d+[eE][+-]?|[eE][+-])\d+$": REWRITTEN,  # `12e345` may be hexadecimal
     r"[\x00\x1b\x{a0}\x{200b}\x{202f}\x{feff}]": INVISIBLE,
+    r"""^(b'.*'|=".*")$""": WRAPPED,
 }
-AMONG_NUMBERS = {  # among words, these are words too
-    GAP: MISSING,
-    r"^[+-]?(\d+[.,]0*|\d{1,3}([, ']\d{3})+)$": REWRITTEN,
-}
-SUSPECT = "|".join([*ANYWHERE, *AMONG_NUMBERS, r"[^\x00-\x{2ff}]"])  # Latin letters are composed
-_OPENS_A_PATTERN = np.isin(np.arange(128), list(b"0123456789+-\\#<(nN"))
+WHOLE_FLOAT = r"^[+-]?(\d+[.,]0*|\d{1,3}([, ']\d{3})+|\d[eE]\d\d?)$"  # among words, it is a name
+SUSPECT = "|".join([*ANYWHERE, GAP, WHOLE_FLOAT, r"[^\x00-\x{2ff}]"])  # Latin letters are composed
+_OPENS_A_PATTERN = np.isin(np.arange(128), list(b"0123456789+-\\#<(=nN"))
+_OPENINGS = ("b'", "undef", "Undef", "UNDEF")
+CODE_BYTES = 8  # names of this length or more are not all equally long by chance
 TOTAL = r"(?i)(grand )?totals?:?|sum|summe|gesamt(ergebnis)?"
 TWIN_SAMPLE = 10_000  # ids of each block
 
@@ -52,12 +53,8 @@ class Spelling:
                 f"{where(len(ids) - 1)}: the user {last!r} looks like a spreadsheet's total; "
                 "remove that line, or take ids as they are written with --verbatim-ids"
             )
-        suspect = _may_be_suspect(ids) and pc.match_substring_regex(ids, SUSPECT).true_count
-        if suspect and (damaged := _damaged(ids.unique())):
-            first = pc.index(pc.is_in(ids, pa.array(list(damaged), ids.type)), True).as_py()
-            text = ids[first].as_py()
-            cause = damaged[text]
-            what = f"{cause} ({text})" if cause == MISSING else f"{text!a:.80} {cause}"
+        if damage := first_damage(ids, self._role):
+            first, what = damage
             raise BadInput(
                 f"{where(first)}: the {self._role} {what}; correct the export, or take ids as they "
                 "are written with --verbatim-ids"
@@ -78,19 +75,40 @@ def spellings_for(options: ReadOptions) -> list[Spelling]:
     return [] if options.verbatim_ids else [Spelling("user"), Spelling("item")]
 
 
+def first_damage(ids: pa.Array, role: str = "user") -> tuple[int, str] | None:
+    """The position of the first id that stands for a gap or for another id, and what is wrong."""
+    suspect = _may_be_suspect(ids) and pc.match_substring_regex(ids, SUSPECT).true_count
+    if not (suspect and (damaged := _damaged(ids.unique(), role))):
+        return None
+    first = pc.index(pc.is_in(ids, pa.array(list(damaged), ids.type)), True).as_py()
+    cause = damaged[text := ids[first].as_py()]
+    return first, f"{cause} ({text})" if cause == MISSING else f"{text!a:.80} {cause}"
+
+
 def _may_be_suspect(ids: pa.Array) -> bool:
     """Far quicker than a pattern. In ASCII, few characters begin one."""
     texts = as_texts(ids)
     if not len(texts.data) or not 0x1B < texts.data.min() <= texts.data.max() < 128:
         return True
     firsts = texts.data.take(texts.offsets[:-1], mode="clip")
-    return bool(_OPENS_A_PATTERN.take(firsts).any())
+    return bool(_OPENS_A_PATTERN.take(firsts).any()) or any(
+        pc.starts_with(ids, opening).true_count
+        for opening in _OPENINGS
+        if ord(opening[0]) in firsts
+    )
 
 
-def _damaged(distinct: pa.Array) -> dict[str, str]:
+def _damaged(distinct: pa.Array, role: str) -> dict[str, str]:
     """The first id with each kind of damage, and that kind."""
-    numbers, gaps = len(_matching(distinct, NUMBER)), len(_matching(distinct, GAP))
-    patterns = ANYWHERE | (AMONG_NUMBERS if numbers and numbers + gaps == len(distinct) else {})
+    others = distinct.filter(pc.invert(pc.match_substring_regex(distinct, GAP)))
+    are_numbers = 2 * len(_matching(others, NUMBER)) > len(others)
+    patterns = dict(ANYWHERE)
+    if are_numbers:
+        patterns[WHOLE_FLOAT] = REWRITTEN
+    if len(others) < len(distinct) and (
+        (are_numbers or _are_codes(others)) if len(others) else role == "user"
+    ):  # in a sorted export, the lines without a user fill whole blocks
+        patterns[GAP] = MISSING
     found = {
         text: cause
         for pattern, cause in patterns.items()
@@ -100,6 +118,14 @@ def _damaged(distinct: pa.Array) -> dict[str, str]:
         if not unicodedata.is_normalized("NFC", text):
             return found | {text: DECOMPOSED}
     return found
+
+
+def _are_codes(distinct: pa.Array) -> bool:
+    """Whether a word such as `nan` cannot be one of them: none is a word, or most are hashes."""
+    if not pc.match_substring_regex(distinct, r"[\d@]").false_count:
+        return True
+    usual = pc.mode(pc.binary_length(distinct))[0].as_py()
+    return bool(usual["mode"] >= CODE_BYTES and 2 * usual["count"] > max(len(distinct), 2))
 
 
 def _twins(distinct: pa.Array) -> list[str]:

@@ -4,13 +4,23 @@ import re
 from collections.abc import Iterator
 from dataclasses import replace
 from functools import partial
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 from farspan.errors import BadInput
-from farspan.inputs.entries import Entries, Source, check_position, convert, matrix_source, reject
+from farspan.inputs.entries import (
+    Entries,
+    Source,
+    Where,
+    check_position,
+    convert,
+    matrix_source,
+    reject,
+)
 from farspan.inputs.files import File
 from farspan.inputs.lines import LineBlock, on_lines, read_blocks, split_words
 from farspan.inputs.options import ReadOptions
@@ -20,6 +30,10 @@ from farspan.rows.texts import offsets_of
 SIZE_LINE = r"(\d+) +(\d+) +\d+ *\n"  # rows, features and labels, in multi-label data sets
 WORD = r"[^\d.,eE+-]"
 TITLE = "this word is neither a row nor a comment; put # before it"
+WEIGHT = (
+    "the first pair may be a label and its weight, not an entry; remove the weights, "
+    "or if it is an entry, start each line with a label"
+)
 BLANK_LINE = (
     "this blank line may be an empty row, as rows here have no labels; write 0 or remove it"
 )
@@ -73,14 +87,30 @@ def _parse(block: LineBlock) -> Entries:
     if len(lines) and is_pair.all():
         blank = pc.equal(texts[: lines[-1]], "").to_numpy(zero_copy_only=False)
         reject(blank, block.place, lambda _: BLANK_LINE)
+    is_first = is_pair & starts_row
     if "qid:" in block.text:
-        is_pair &= ~pc.starts_with(words, "qid:").to_numpy(zero_copy_only=False)
+        is_query = pc.starts_with(words, "qid:").to_numpy(zero_copy_only=False)
+        follows_pair = is_first[:-1] & (is_query & ~starts_row)[1:]
+        reject(follows_pair, on_lines(block, lines), lambda _: WEIGHT)
+        is_pair &= ~is_query
     where, at = on_lines(block, lines[is_pair]), offsets[:-1][is_pair]
+    items = convert(pairs.values.take(at), pa.int64(), where, "index")
+    if is_first.any():
+        _check_no_weights(items.to_numpy(), lines[is_pair], is_first[is_pair], where)
     return Entries(
         keys=pa.array(np.arange(np.count_nonzero(is_row))),
         indptr=offsets_of(np.bincount(lines[is_pair], minlength=len(is_row))[is_row]),
-        items=convert(pairs.values.take(at), pa.int64(), where, "index"),
+        items=items,
         values=convert(pairs.values.take(at + 1), pa.float64(), where, "value").to_numpy(),
         where=where,
         done=block.done,
     )
+
+
+def _check_no_weights(
+    items: NDArray[Any], lines: NDArray[Any], is_first: NDArray[np.bool_], where: Where
+) -> None:
+    """If only the pairs that start a line break the order of the indices, those are no entries."""
+    falls = (np.diff(items) <= 0) & (np.diff(lines) == 0)
+    if not (falls & ~is_first[:-1]).any():
+        reject(falls, where, lambda _: WEIGHT)

@@ -48,7 +48,11 @@ def open_parquet(file: File, options: ReadOptions) -> Source:
         # With `pre_buffer`, Arrow keeps all that it has read of a file until it is closed.
         with file.open() as raw:
             parquet = pq.ParquetFile(
-                raw, page_checksum_verification=True, pre_buffer=False, buffer_size=READ_BYTES
+                raw,
+                page_checksum_verification=True,
+                pre_buffer=False,
+                buffer_size=READ_BYTES,
+                coerce_int96_timestamp_unit="us",  # in nanoseconds, the year 9999 wraps to 1816
             )
             footer_start = raw.size() - 8 - parquet.metadata.serialized_size
             _check_not_appended(raw, PARQUET, _end_of_pages(parquet.metadata), footer_start)
@@ -271,6 +275,8 @@ def table_entries(columns: Sequence[pa.Array], where: Where, done: float) -> Ent
         values = np.ones(len(users), np.float32)
     elif given[0].type == pa.float32():
         values = given[0].to_numpy()
+    elif pa.types.is_decimal(given[0].type):  # Arrow's direct cast is off in the last bit
+        values = given[0].cast(pa.large_string()).cast(pa.float64()).to_numpy()
     else:
         values = convert(given[0], pa.float64(), where, "value").to_numpy()
     return Entries(_ids(users, "user", where), _ids(items, "item", where), values, where, done)

@@ -1,9 +1,8 @@
 """What writers and copiers leave in a folder until they are done."""
 
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping
-from contextlib import suppress
 from pathlib import PurePosixPath
 from typing import NamedTuple
 
@@ -24,22 +23,20 @@ COPIES = (
 )
 # Each shard may have its own hash before the extension. `week-1-of-2027` is none.
 SHARD = r"(.*)-(?!\d{1,3}-of-20\d\d(?!\d))(\d+)-of-(\d+)(?:[-_](?!\d{8}\b)[\da-f]{8,})?([^/]*)"
-MANIFEST = r"[^.]*manifest"  # Redshift's list of the files that it has written
-COMMIT, CHECKPOINT = r"\d{20}\.json", r"\d{20}\.checkpoint(\..+)?\.(parquet|json)"  # in a Delta log
+COMMIT = r"\d{20}\.json"  # in a Delta log
+CHECKPOINT = r"\d{20}\.checkpoint(\.\d{10}\.(?P<parts>\d{10})|\..+)?\.(parquet|json)"
 
 
-class _Commit(msgspec.Struct):
+class Commit(msgspec.Struct):
     """Databricks' record of one write."""
 
+    added: list[str] = []
     removed: list[str] = []
 
-
-class _Entry(msgspec.Struct):
-    url: str
-
-
-class _Manifest(msgspec.Struct):
-    entries: list[_Entry]
+    @classmethod
+    def read(cls, file: File) -> "Commit":
+        with file.open() as raw:
+            return msgspec.json.decode(raw.read(), type=cls)
 
 
 class Shard(NamedTuple):
@@ -77,32 +74,6 @@ def check_finished(folder: File, listing: Mapping[str, FileType]) -> None:
             )
 
 
-def checked_manifests(folder: File, listing: Mapping[str, FileType]) -> set[str]:
-    """A folder's manifests, which hold no rows. Raises BadInput unless it has just their files."""
-    listed: dict[str, set[str]] = {}
-    for name in listing:
-        if re.fullmatch(MANIFEST, name) and listing[name] == FileType.File:
-            with (folder / name).open() as file, suppress(msgspec.DecodeError):
-                entries = msgspec.json.decode(file.read(), type=_Manifest).entries
-                listed[name] = {PurePosixPath(entry.url).name for entry in entries}
-    if not listed or FileType.Directory in listing.values():  # its files are in partitions
-        return set(listed)
-    known = set().union(*listed.values())
-    for name, files in listed.items():
-        if missing := files - set(listing):
-            raise BadInput(
-                f"{folder} lacks {min(missing)}, which its {name} lists, so it is unfinished; wait "
-                "for the others, or to load just these, name them"
-            )
-        series = set(map(_series, files))
-        if stale := [each for each in listing if each not in known and _series(each) in series]:
-            raise BadInput(
-                f"{folder} holds {stale[0]}, which its {name} does not list, so it is left from an "
-                "earlier export; remove it"
-            )
-    return set(listed)
-
-
 def check_no_job(folder: File, listing: Collection[str]) -> None:
     """Raise BadInput if a job is writing the folder, or has left it half done."""
     for name in listing:
@@ -111,8 +82,7 @@ def check_no_job(folder: File, listing: Collection[str]) -> None:
         if re.fullmatch(STAGING, name) or (started and not committed):
             raise _unfinished(folder, name)
         if name.startswith("_committed_"):
-            with (folder / name).open() as file:
-                removed = msgspec.json.decode(file.read(), type=_Commit).removed
+            removed = Commit.read(folder / name).removed
             if stale := [old for old in removed if PurePosixPath(old).name in listing]:
                 raise BadInput(f"{folder} still holds {stale[0]}, which {name} removes; delete it")
 
@@ -121,7 +91,12 @@ def check_log(log: File, version: int) -> None:
     """Raise BadInput if a commit that a Delta table needs is empty, or a later one on its way."""
     found = log.system.get_file_info(FileSelector(str(log.path)))
     sizes = {info.base_name: info.size for info in found}
-    checkpoints = (int(name[:20]) for name in sizes if re.fullmatch(CHECKPOINT, name))
+    parts = Counter(  # deltalake passes over a checkpoint unless all its parts have bytes
+        (int(name[:20]), int(match["parts"] or 1))
+        for name, size in sizes.items()
+        if size and (match := re.fullmatch(CHECKPOINT, name))
+    )
+    checkpoints = (number for (number, needed), count in parts.items() if count >= needed)
     covered = max((each for each in checkpoints if each <= version), default=-1)
     for name, size in sorted(sizes.items()):
         if not size and re.fullmatch(COMMIT, name) and covered < int(name[:20]) <= version:
@@ -139,16 +114,16 @@ def check_no_rewrite(paths: Iterable[str]) -> None:
 
 def arriving(names: Iterable[str]) -> dict[str, str]:
     """The files that are still being copied, by their series."""
-    return {_series(final): name for name in names if (final := _final_name(name))}
+    return {series_of(final): name for name in names if (final := _final_name(name))}
 
 
 def check_no_part_arriving(file: File, copies: Mapping[str, str]) -> None:
     """A file that is named may lie among unrelated ones, but `*.csv` misses a part on its way."""
-    if copy := copies.get(_series(file.path.name)):
+    if copy := copies.get(series_of(file.path.name)):
         raise _unfinished(file.parent, copy)
 
 
-def _series(name: str) -> str:
+def series_of(name: str) -> str:
     """What the parts of one export have in common. Other days' exports differ in it."""
     pieces = re.split(r"((?<!\d)20\d\d[-_.]?[01]\d[-_.]?[0-3]\d(?!\d))", name)
     return "".join(each if at % 2 else re.sub(r"\d+", "#", each) for at, each in enumerate(pieces))
