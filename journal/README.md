@@ -191,6 +191,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Sound files were refused, and an outage was no reason to retry](bug-sound-files-refused.md)
 - [Users and items changed places](bug-swapped-users-and-items.md)
 - [A sorted table's file, and three lesser faults](bug-two-readings-left.md)
+- [The reader guessed where two readings fitted](bug-guessing-reader.md)
 
 </details>
 

@@ -213,7 +213,7 @@ def _check_no_erasure(client: RowsClient, dataset: str, correction: Run) -> None
 
 def open_checked(data: Any, options: ReadOptions, run: Run) -> list[Source]:
     """The sources, if their names fit the load."""
-    sources = open_sources(data, options, full=run.full)
+    sources = open_sources(data, options, full=run.full, users_only=run.op == "erase")
     check_row_order(sources)
     if run.day and not run.any_day:
         for source in sources:

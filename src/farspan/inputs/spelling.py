@@ -18,7 +18,7 @@ REWRITTEN = "is a number as a spreadsheet or float prints it, and would not matc
 INVISIBLE = "has a null, no-break or zero-width character, and would not match one that looks alike"
 DECOMPOSED = "is not in Unicode's composed form (NFC), and would not match one that looks alike"
 WRAPPED = "is wrapped as Python prints bytes or a spreadsheet a formula, unlike the plain one"
-NUMBER = r"^[+-]?\d[\d.,' ]*$"
+NUMBER = r"^[+-]?\d([\d.,' ]*|[eE]\d\d?)$"
 GAP = r"^(?i:na|n/a|nan|null|none|nil|undefined)$"
 ANYWHERE = {
     r"^(\\{1,2}N|NULL|#(N/A|DIV/0!|VALUE!|REF!|NAME\?|NUM!|NULL!)|<NA>|\(null\))$": MISSING,
