@@ -1,6 +1,7 @@
 """What the jobs on one dataset have paid at one site. No I/O and no clock."""
 
 import hashlib
+import math
 from datetime import date, timedelta
 
 from msgspec import Struct, field, msgpack
@@ -58,6 +59,29 @@ class Bill(Struct):
     mu_squared: float = 0.0  # of them all
 
 
+class Balance(Struct, frozen=True):
+    """What counted at a site, of all that some jobs had spent."""
+
+    counted: ByDay
+    jobs: ByJob
+
+
+class Statement(Struct, frozen=True):
+    """A site's own word on its books, which the other sites keep in case it loses those."""
+
+    revision: int
+    exposure: Balance
+    mu_squared: Balance
+    nights: float
+    shared: bool
+    renewal: Renewal | None
+
+    def follows(self, other: "Statement") -> bool:
+        """A restored site may send an old one again."""
+        own, theirs = ((each.revision, len(each.exposure.jobs)) for each in (self, other))
+        return own >= theirs
+
+
 class Witnessed(Struct, frozen=True):
     """All that jobs on a dataset may have added at any site. Every site sees every job."""
 
@@ -68,6 +92,7 @@ class Witnessed(Struct, frozen=True):
     mu_squared: ByDay = {}
     mu_squared_jobs: ByJob = {}
     complete: bool = False  # whether `mu_squared` is of all jobs
+    statement: Statement | None = None  # the last one of the site that asks
 
     @classmethod
     def of_job(cls, job: str, spent: Spending) -> "Witnessed":
@@ -77,10 +102,10 @@ class Witnessed(Struct, frozen=True):
 
 
 class Account(Struct):
-    """Exposure, or mu squared. The first three sums only grow."""
+    """Exposure, or mu squared. What is paid and what is witnessed only grow."""
 
     paid: ByDay = {}
-    forgiven: ByDay = {}  # by renewals
+    forgiven: ByDay = {}  # by renewals. It is negative on a day to which a charge has moved.
     witnessed: ByDay = {}
     unseen: ByDay = {}  # that others had witnessed beyond this site, as before it joined
     jobs: ByJob = {}  # the recent part of `witnessed`
@@ -127,10 +152,28 @@ class Account(Struct):
                 _add(forgotten, day, more)
                 self.witnessed[day] = amount
         for day, amount in forgotten.items():
-            self.owe(day if day == NO_DAY else day + timedelta(ahead_days), amount)
+            self.owe(_later(day, ahead_days), amount)
             if day in self.unseen:
                 self.unseen[day] = max(self.unseen[day] - amount, 0.0)
         return bool(forgotten)
+
+    def balance(self, with_unseen: bool) -> Balance:
+        counted = {day: paid - self.forgiven.get(day, 0.0) for day, paid in self.paid.items()}
+        jobs = self.seen()[1] if with_unseen else dict(self.jobs)
+        return Balance({day: amount for day, amount in counted.items() if amount > 0}, jobs)
+
+    def resume_from(self, balance: Balance, ahead_days: int) -> bool:
+        """Count only an earlier balance and the jobs since. Returns whether that is any less."""
+        if len(self.jobs) >= KEPT_JOBS and balance.jobs.keys().isdisjoint(self.jobs):
+            return False  # some of the jobs since are no longer known
+        counted = dict(balance.counted)
+        for key, (day, amount) in _beyond(self.jobs, balance.jobs).items():
+            _add(counted, _later(day, ahead_days), amount - balance.jobs.get(key, (day, 0.0))[1])
+        if math.fsum(counted.values()) >= math.fsum(self.balance(False).counted.values()):
+            return False
+        for day in sorted(self.paid | counted):
+            self.forgiven[day] = self.paid.setdefault(day, 0.0) - counted.get(day, 0.0)
+        return True
 
 
 class Books(Account):
@@ -148,6 +191,8 @@ class Books(Account):
     renewal: Renewal | None = None
     met_us: int = 0  # the last job's cutoff
     bounded: dict[str, Bounded] = {}  # by model, in its last job that came so far
+    revision: int = 0  # how often an admin has renewed, separated or shared them
+    statements: dict[str, Statement] = {}  # of other sites, by name
     # From earlier releases:
     twins: dict[str, date] = {}  # datasets that had the same rows, and so share its ledger
     excused: dict[str, ByDay] = {}  # by its renewals, of what those had paid
@@ -173,9 +218,18 @@ class Books(Account):
         _, mu_squared = self.whole.jobs.get(_key(job), (day, 0.0))
         return Spending(exposure, mu_squared, day)
 
-    def testify(self) -> Witnessed:
-        (sums, jobs), whole = self.seen(), self.whole.seen()
-        return Witnessed(sums, self.window_days, self.nights, jobs, *whole, self.complete)
+    def testify(self, to_site: str = "") -> Witnessed:
+        (sums, jobs), whole, kept = self.seen(), self.whole.seen(), self.statements.get(to_site)
+        return Witnessed(sums, self.window_days, self.nights, jobs, *whole, self.complete, kept)
+
+    def statement(self, with_unseen: bool) -> Statement:
+        """`with_unseen` vouches that the site took no part in the jobs that it only heard of."""
+        balances = self.balance(with_unseen), self.whole.balance(with_unseen)
+        return Statement(self.revision, *balances, self.nights, self.shared, self.renewal)
+
+    def keep(self, site: str, statement: Statement) -> None:
+        if statement.follows(self.statements.get(site, statement)):
+            self.statements[site] = statement
 
     def learn(self, seen: Witnessed, lost: bool, ahead_days: int = 0) -> None:
         """Take in what another site has witnessed, so as to testify to it too.
@@ -192,6 +246,17 @@ class Books(Account):
         self.whole.recover(seen.mu_squared, seen.mu_squared_jobs, ahead_days)
         self.window_days = max(self.window_days, seen.window_days)
         self.complete &= seen.complete
+        if seen.statement:
+            self.take_back(seen.statement, ahead_days)
+
+    def take_back(self, own: Statement, ahead_days: int = 0) -> None:
+        """Once the site has paid for all that it forgot: forgive what had ceased to count."""
+        if self.resume_from(own.exposure, ahead_days):
+            self.nights = min(self.nights, own.nights)
+        self.whole.resume_from(own.mu_squared, ahead_days)
+        if own.revision >= self.revision:
+            self.revision, self.shared = own.revision, own.shared
+            self.renewal = own.renewal or self.renewal
 
 
 def _key(job: str) -> bytes:
@@ -205,6 +270,10 @@ def _digest(facts: object) -> bytes:
 def _beyond(jobs: ByJob, known: ByJob) -> ByJob:
     """The jobs that have more than is known."""
     return {key: job for key, job in jobs.items() if key not in known or job[1] > known[key][1]}
+
+
+def _later(day: date, days: int) -> date:
+    return day if day == NO_DAY else day + timedelta(days)
 
 
 def _add(sums: ByDay, day: date, amount: float) -> None:

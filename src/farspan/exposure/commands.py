@@ -8,7 +8,7 @@ from datetime import date
 from msgspec import Struct
 
 from farspan.exposure.api import Bounded, Renewal
-from farspan.exposure.books import NO_DAY, Bill, Books, ByDay, Witnessed
+from farspan.exposure.books import NO_DAY, Bill, Books, ByDay, Statement, Witnessed
 from farspan.exposure.earlier import Forget, Meet
 from farspan.exposure.ledger import Ledger, Limit, Window
 from farspan.sitelog.table import Entry
@@ -49,6 +49,7 @@ class Recover(Struct, tag=True):
     lost: bool = True  # whether this site has lost its past, and so must pay
     ahead_days: int = 0
     shared: bool = False  # if the site has no books of the dataset
+    statements: dict[str, Statement] = {}  # to keep for other sites, by name
 
 
 class Assign(Struct, tag=True):
@@ -83,11 +84,16 @@ def apply(site: dict[str, Books], command: Command, entry: Entry) -> None:
             books.whole.forgive(command.mu_squared)
             books.nights, books.renewal = 0.0, Renewal(command.by, entry.time_us)
             books.excused |= command.twins
-        case Recover(_, seen, lost, ahead_days, shared):
-            site.setdefault(name, Books.new() if shared else Books()).learn(seen, lost, ahead_days)
+            books.revision += 1
+        case Recover(_, seen, lost, ahead_days, shared, statements):
+            books = site.setdefault(name, Books.new() if shared else Books())
+            books.learn(seen, lost, ahead_days)
+            for other, statement in statements.items():
+                books.keep(other, statement)
         case Assign(_, shared):
             books = site.setdefault(name, Books.new())
             books.shared, books.twins = shared, {}
+            books.revision += 1
             for theirs in site.values():
                 theirs.twins.pop(name, None)
         case Note(_, model, bounded):

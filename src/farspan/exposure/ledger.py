@@ -85,7 +85,7 @@ class Ledger:
             for day, paid in account.paid.items():
                 lasts = math.inf if day == NO_DAY else (day - today).days + days
                 if lasts >= 0:
-                    forgiven = max(account.forgiven.get(day, 0.0), excused.get(day, 0.0))
+                    forgiven = max(account.forgiven.get(day, 0.0), excused.get(day, -math.inf))
                     owed[lasts] += paid - forgiven
         return owed
 

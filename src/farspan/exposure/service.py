@@ -11,7 +11,7 @@ from aiohttp import web
 from farspan.errors import Refused
 from farspan.exposure import pacing
 from farspan.exposure.api import Bounded, Spending, Standing
-from farspan.exposure.books import NO_DAY, Bill, Books, Purpose, Witnessed
+from farspan.exposure.books import NO_DAY, Bill, Books, Purpose, Statement, Witnessed
 from farspan.exposure.commands import Assign, Command, Note, Pay, Recover, Renew, apply
 from farspan.exposure.earlier import Forget
 from farspan.exposure.ledger import Ledger, Window
@@ -41,6 +41,8 @@ class Budget:
         self.enforced = config.policy != "open"
         self._limits = pacing.limits_of(config.exposure_limit, config.epsilon) * self.enforced
         self._table = host.log.table("exposure", dict[str, Books], Command, {}, apply)
+        self.spread: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
+        """Gives the other sites a moment to take this one's `statements`."""
         host.log.while_leader("exposure.forget", self._forget_samples)
         path = "/v1/datasets/{dataset}/exposure/"
         host.api.route("POST", path + "renew", "admin", self._renew)
@@ -160,10 +162,28 @@ class Budget:
         """As in `Books.spending`."""
         return self._table.state.get(dataset, Books()).spending(job, day)
 
-    async def testify(self) -> dict[str, Witnessed]:
+    async def testify(self, to_site: str = "") -> dict[str, Witnessed]:
         """For a site that has lost its own books, by dataset."""
         await self._host.log.sync()
-        return {dataset: books.testify() for dataset, books in self._table.state.items()}
+        return {dataset: books.testify(to_site) for dataset, books in self._table.state.items()}
+
+    def editions(self) -> dict[str, object]:
+        """By dataset: changes with whatever the other sites cannot work out from its jobs."""
+        return {
+            dataset: (books.revision, len(books.unseen_jobs))
+            for dataset, books in self._table.state.items()
+            if books.revision or books.renewal or books.unseen or not books.shared
+        }
+
+    def statements(self, with_unseen: bool) -> dict[str, Statement]:
+        """By dataset, as in `Books.statement`."""
+        return {name: self._table.state[name].statement(with_unseen) for name in self.editions()}
+
+    async def keep(self, site: str, statements: dict[str, Statement]) -> None:
+        """Keep another site's statements, which `testify` gives back to it."""
+        for dataset, statement in statements.items():
+            none, kept = Witnessed({}, 0, 0.0), {site: statement}
+            await self._table.propose(Recover(dataset, none, False, shared=True, statements=kept))
 
     async def recover(self, witnessed: dict[str, Witnessed], lost: bool = True) -> None:
         """Take in what another site has witnessed. After a loss, pay for what is new."""
@@ -206,10 +226,12 @@ class Budget:
         for member, books in self._ledger(name).members.items():
             by = f"{admin.name}@{admin.site}"
             await self._table.propose(Renew(member, books.paid, by, books.whole.paid))
+        await self.spread()
         return json_response(self.standing(name))
 
     async def _assign(self, shared: bool, request: web.Request) -> web.Response:
         await self._host.log.sync()
         name = self._rows.dataset(path_name(request, "dataset")).name
         await self._table.propose(Assign(name, shared))
+        await self.spread()
         return json_response(self.standing(name))

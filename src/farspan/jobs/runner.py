@@ -23,6 +23,7 @@ from farspan.jobs.protocol import (
     Timing,
 )
 from farspan.jobs.site import RETRY_S, SiteServices
+from farspan.jobs.statements import Statements
 from farspan.steady import Instant
 
 PROMPT_US = 1_000_000  # until this age, the job's submitter still waits for its answer
@@ -37,6 +38,7 @@ class JobRunner:
         self._site = site
         self._history = HistorySync(site)
         self._calendar = Calendar(site)
+        Statements(site)
         self._tasks: asyncio.TaskGroup | None = None
         self.participants: dict[str, Participant] = {}
         self.deciders: dict[str, Decider] = {}

@@ -1,0 +1,74 @@
+"""Leaves a statement of this site's privacy ledger with every other site.
+
+Those record what every job spent. A statement says which of that no longer counts here, so that
+this site does not pay for it again if it loses its own books.
+"""
+
+import asyncio
+import logging
+from contextlib import suppress
+
+from farspan.concurrency import Backoff, together
+from farspan.errors import FarspanError, Unavailable
+from farspan.exposure.books import Statement
+from farspan.jobs.site import CALL_TIMEOUT_S, LONGEST_PAUSE_S, RETRY_S, SiteServices
+from farspan.specs import Name
+from farspan.transport.api import Method
+
+KEEP: Method[dict[str, Statement], None] = Method("jobs.statements", dict[Name, Statement], None)
+SPREAD: Method[None, None] = Method("jobs.statements_spread", None, None)
+
+logger = logging.getLogger(__name__)
+
+
+class Statements:
+    """Runs on the leader. It sends nothing while every job that the site knows of counts."""
+
+    def __init__(self, site: SiteServices) -> None:
+        self._site, self._budget = site, site.engine.budget
+        self._told: dict[str, object] = {}
+        self._budget.spread = self._spread
+        site.serve(KEEP, self._budget.keep)
+        site.host.rpc.serve(SPREAD, self._await_peers)
+        site.host.log.while_leader("jobs.statements", self._run)
+
+    async def _run(self) -> None:
+        self._told.clear()
+        await together(map(self._keep_telling, self._site.host.config.peers))
+        await asyncio.Event().wait()  # at a site without peers
+
+    def _news(self, peer: str) -> object:
+        """What a site has yet to be told, if anything. A setback may have lost what it kept."""
+        site = self._site
+        if not ((editions := self._budget.editions()) and site.agrees(peer)):
+            return None
+        news = editions, self._is_sure(), site.state.history.heard_from(peer).setbacks
+        return None if news == self._told.get(peer) else news
+
+    def _is_sure(self) -> bool:
+        """Whether the jobs that this site has only heard of cannot be ones that it forgot."""
+        return not (self._site.unchecked_by() or self._site.state.history.open_loss())
+
+    async def _keep_telling(self, peer: str) -> None:
+        site, backoff = self._site, Backoff(RETRY_S, LONGEST_PAUSE_S)
+        while True:
+            await site.host.log.until(lambda: self._news(peer))
+            news, statements = self._news(peer), self._budget.statements(self._is_sure())
+            try:
+                await site.border.call(peer, KEEP, statements, backoff=backoff)
+            except FarspanError as error:
+                logger.debug("site %s has not taken the ledger's statement: %s", peer, error)
+                if not isinstance(error, Unavailable):
+                    backoff.note_try()
+                await backoff.wait(RETRY_S)
+            else:
+                self._told[peer], backoff = news, Backoff(RETRY_S, LONGEST_PAUSE_S)
+                site.changed.fire()
+
+    async def _spread(self) -> None:
+        """A site that is cut off must still be able to renew its budget, so this never fails."""
+        with suppress(FarspanError):
+            await self._site.ask_leader(SPREAD, None)
+
+    async def _await_peers(self, _: None) -> None:
+        await self._site.until(lambda: not any(map(self._news, self._site.peers)), CALL_TIMEOUT_S)

@@ -1,0 +1,102 @@
+"""A site that loses its books pays again for what still counted, and for nothing else."""
+
+from datetime import date, timedelta
+
+import pytest
+
+from farspan.exposure.books import Books
+from farspan.exposure.ledger import Window
+from farspan.specs import SolverSettings
+from tests.exposure.test_books import OPEN, Site
+from tests.exposure.test_unfinished import all_closed, resume
+from tests.jobs.stage import on_stage
+from tests.support.site import eventually
+
+
+def books_at(stage, site):
+    return stage.services(site).jobs.site.engine.budget._table.state["d"]
+
+
+async def cold_job(stage, seed):
+    await stage.put("b", f"row{seed}")
+    await stage.commit(f"job{seed}", warm=False, settings=SolverSettings(seed=seed))
+    await all_closed(stage)
+
+
+@on_stage()
+@pytest.mark.parametrize("backed_up", [False, True], ids=["wiped", "restored"])
+async def test_a_renewal_and_a_separation_outlast_the_site_s_books(stage, backed_up):
+    stage.script.pays = True
+    await cold_job(stage, 0)
+    if backed_up:
+        await stage.back_up("b")
+    await cold_job(stage, 1)
+    await stage.operator["b"].separate_exposure("d")
+    renewal = (await stage.operator["b"].renew_exposure("d")).renewal
+    await cold_job(stage, 2)
+    spent = stage.spent("b")
+    assert 0 < spent < 2
+    await stage.lose("b")
+    await resume(stage, "b")
+    assert stage.spent("b") == pytest.approx(spent)
+    assert (books_at(stage, "b").renewal, books_at(stage, "b").shared) == (renewal, False)
+
+
+@on_stage()
+async def test_a_witness_that_was_wiped_gets_the_statement_again(stage):
+    stage.script.pays = True
+    await cold_job(stage, 0)
+    await stage.operator["b"].renew_exposure("d")
+    await stage.lose("c")
+    await resume(stage, "c")
+    await eventually(lambda: "b" in books_at(stage, "c").statements)
+    assert stage.spent("c") == pytest.approx(3)
+
+
+def run_at(own, witness, window=None):
+    """A job of two passes, which the witness sees too."""
+    amount, bill = own.run(False, window), own.books.bills[-1]
+    for digest, exposure in bill.passes.items():
+        witness.ledger(window).pay(bill, digest, exposure, 0, [], *[window.today] if window else [])
+    return amount
+
+
+def wiped(*testimonies):
+    site = Site()
+    for seen in testimonies:
+        site.books.learn(seen, True, ahead_days=1)
+    return site
+
+
+@pytest.mark.parametrize("is_sure", [True, False])
+def test_jobs_from_before_a_site_joined_are_not_its_own(is_sure):
+    witness, late = Site(), Site()
+    earlier = witness.run(False)
+    late.learn(witness, lost=False)
+    witness.books.keep("late", late.books.statement(is_sure))
+    own = run_at(late, witness)
+    found = wiped(witness.books.testify("late")).spent()
+    assert found == pytest.approx(own if is_sure else own + earlier)
+
+
+@pytest.mark.parametrize("order", [("own", ""), ("", "own"), ("own", "", "own")])
+def test_a_window_s_charges_count_once_and_a_day_longer_whoever_answers_first(order):
+    own, witness, window = Site(), Site(OPEN), Window(date(2026, 1, 10), 3)
+    run_at(own, witness, window)
+    own.renewal()()
+    kept = run_at(own, witness, window)
+    witness.books.keep("own", own.books.statement(True))
+    later = run_at(own, witness, window)
+    site = wiped(*map(witness.books.testify, order))
+    found = [site.spent(window._replace(today=window.today + timedelta(n))) for n in (0, 3, 4, 5)]
+    assert found == pytest.approx([kept + later, kept + later, later, 0])
+
+
+def test_an_old_statement_does_not_replace_a_later_one():
+    own, kept = Site(), Books.new()
+    own.run(False)
+    old = own.books.statement(True)
+    own.renewal()()
+    for statement in own.books.statement(True), old:
+        kept.keep("own", statement)
+    assert kept.testify("own").statement.renewal
