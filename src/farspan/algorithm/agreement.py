@@ -4,9 +4,8 @@ Each node derives its site's noise and masks by itself. If one starts from other
 not cancel, and every sum is garbage that looks like noise.
 """
 
-from dataclasses import fields
-
 import numpy as np
+from msgspec.structs import replace
 
 from farspan.algorithm.job import Job, Source
 from farspan.codec.exact import pack
@@ -17,14 +16,23 @@ from farspan.errors import Refused
 from farspan.keystream import KEY_BYTES, Key
 from farspan.plain import packed
 
-_OWN = "policy", "secret"  # the fields of a job that differ between sites
+
+async def _shared_facts(site: Site, job: Job, source: Source) -> bytes:
+    """All that the releases follow, beside the rows. A repeat of the job has the same."""
+    parent = await source.parent_solution() if job.layout.inherited else None
+    return packed(
+        [
+            replace(job.settings, seed=0, max_privacy_cost=None),
+            (job.model.k, job.model.weighting, float(job.model.row_bound or 0), job.columns),
+            parent and (job.parent_version, parent.explained_variance),
+            (job.allowance, site.sites, source.arithmetic.partition("-")[0]),
+        ]
+    )
 
 
 async def check_agreement(site: Site, job: Job, source: Source) -> None:
     """Only the leader pays and sends, so only the leader waits for the others."""
-    parent = await source.parent_solution() if job.has_parent else None
-    shared = [getattr(job, field.name) for field in fields(job) if field.name not in _OWN]
-    facts = packed((shared, site.sites, source.arithmetic, parent and parent.explained_variance))
+    facts = await _shared_facts(site, job, source)
     public = Key(bytes(KEY_BYTES)).derive(facts).secret
     own = job.secret.derive("agreement", facts, job.policy, source.snapshot).secret
 
