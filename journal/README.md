@@ -262,6 +262,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A night on rows of a rank under k ran for 60 rounds and was refused](bug-night-on-rows-of-low-rank.md)
 - [A model with k = 1,024 never got a second version](bug-second-job-at-the-largest-k.md)
 - [Kept tiles failed jobs, and made nodes unready, once a dataset gained an item](bug-tiles-of-another-width.md)
+- [A restored site paid again for jobs that no longer counted](bug-restored-site-paid-again.md)
 
 </details>
 

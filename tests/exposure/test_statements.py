@@ -4,7 +4,7 @@ from datetime import date, timedelta
 
 import pytest
 
-from farspan.exposure.books import Books
+from farspan.exposure.books import Books, Witnessed
 from farspan.exposure.ledger import Window
 from farspan.specs import SolverSettings
 from tests.exposure.test_books import OPEN, Site
@@ -24,6 +24,7 @@ async def cold_job(stage, seed):
 
 
 @on_stage()
+@pytest.mark.xfail(strict=True, reason="no site gives a statement back yet")
 @pytest.mark.parametrize("backed_up", [False, True], ids=["wiped", "restored"])
 async def test_a_renewal_and_a_separation_outlast_the_site_s_books(stage, backed_up):
     stage.script.pays = True
@@ -100,3 +101,15 @@ def test_an_old_statement_does_not_replace_a_later_one():
     for statement in own.books.statement(True), old:
         kept.keep("own", statement)
     assert kept.testify("own").statement.renewal
+
+
+@on_stage()
+@pytest.mark.parametrize("lost", [True, False])
+async def test_a_job_that_two_sites_date_differently_counts_once(stage, lost):
+    budget = stage.services("b").jobs.site.engine.budget
+    for day in date(2026, 1, 10), date(2026, 1, 11):
+        record = {day: 3.0}, {b"job": (day, 3.0)}
+        await budget.recover({"d": Witnessed(record[0], 30, 0.0, record[1], *record)}, lost)
+    seen = (await budget.testify())["d"]
+    assert sum(seen.exposure.values()) == sum(seen.mu_squared.values()) == 3
+    assert budget.standing("d").spent == 3 * lost

@@ -132,6 +132,16 @@ class Account(Struct):
         sums = {day: self.witnessed.get(day, 0.0) + self.unseen.get(day, 0.0) for day in days}
         return sums, self.unseen_jobs | _beyond(self.jobs, self.unseen_jobs)
 
+    def redated(self, sums: ByDay, jobs: ByJob) -> tuple[ByDay, ByJob]:
+        """Another site's record, with each job that this one knows under this one's day."""
+        sums, jobs, own = dict(sums), dict(jobs), self.unseen_jobs | self.jobs
+        for key, (day, amount) in jobs.items():
+            if key in own and (own_day := own[key][0]) != day:
+                _add(sums, own_day, moved := min(amount, sums.get(day, 0.0)))
+                _add(sums, day, -moved)
+                jobs[key] = own_day, amount
+        return sums, jobs
+
     def hear(self, sums: ByDay, jobs: ByJob) -> None:
         for day, amount in sums.items():
             if (more := amount - self.witnessed.get(day, 0.0)) > self.unseen.get(day, 0.0):
@@ -230,6 +240,14 @@ class Books(Account):
     def keep(self, site: str, statement: Statement) -> None:
         if statement.follows(self.statements.get(site, statement)):
             self.statements[site] = statement
+
+    def on_own_days(self, seen: Witnessed) -> Witnessed:
+        """Each site dates a job by its own last rows, so the same job may be under two days."""
+        sums, jobs = self.redated(seen.exposure, seen.jobs)
+        whole = self.whole.redated(seen.mu_squared, seen.mu_squared_jobs)
+        return replace(
+            seen, exposure=sums, jobs=jobs, mu_squared=whole[0], mu_squared_jobs=whole[1]
+        )
 
     def learn(self, seen: Witnessed, lost: bool, ahead_days: int = 0) -> None:
         """Take in what another site has witnessed, so as to testify to it too.

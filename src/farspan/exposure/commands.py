@@ -50,6 +50,7 @@ class Recover(Struct, tag=True):
     ahead_days: int = 0
     shared: bool = False  # if the site has no books of the dataset
     statements: dict[str, Statement] = {}  # to keep for other sites, by name
+    redated: bool = False  # whether `seen` is first moved to this site's days
 
 
 class Assign(Struct, tag=True):
@@ -85,9 +86,9 @@ def apply(site: dict[str, Books], command: Command, entry: Entry) -> None:
             books.nights, books.renewal = 0.0, Renewal(command.by, entry.time_us)
             books.excused |= command.twins
             books.revision += 1
-        case Recover(_, seen, lost, ahead_days, shared, statements):
+        case Recover(_, seen, lost, ahead_days, shared, statements, redated):
             books = site.setdefault(name, Books.new() if shared else Books())
-            books.learn(seen, lost, ahead_days)
+            books.learn(books.on_own_days(seen) if redated else seen, lost, ahead_days)
             for other, statement in statements.items():
                 books.keep(other, statement)
         case Assign(_, shared):

@@ -188,7 +188,8 @@ class Budget:
     async def recover(self, witnessed: dict[str, Witnessed], lost: bool = True) -> None:
         """Take in what another site has witnessed. After a loss, pay for what is new."""
         for dataset, seen in witnessed.items():
-            await self._table.propose(Recover(dataset, seen, lost, ahead_days=1, shared=True))
+            command = Recover(dataset, seen, lost, ahead_days=1, shared=True, redated=True)
+            await self._table.propose(command)
 
     async def _forget_samples(self) -> None:
         for dataset in [name for name, books in self._table.state.items() if books.samples]:
