@@ -6,7 +6,7 @@ from datetime import timedelta
 import numpy as np
 import pytest
 
-from farspan.errors import BadInput, Conflict, NotReady
+from farspan.errors import BadInput, Conflict, NotReady, Refused
 from farspan.rows.batch import Batch
 from farspan.rows.commands import batches, beginning
 from farspan.rows.storage import compaction
@@ -345,6 +345,37 @@ def test_a_rerun_repairs_a_committed_load_with_the_rows_that_it_had(
         await rows.put("d", "earlier", earlier)
         await rows.put("d", "later", later)
         assert await present(rows) == expected_rows([earlier, MORE, later])
+
+
+@pytest.mark.parametrize("full", [False, True])
+@pytest.mark.parametrize("window_days", [None, 3])
+def test_reruns_repair_a_merged_file_that_had_a_corrected_load(
+    with_dataset, monkeypatch, window_days, full
+):
+    monkeypatch.setattr(compaction, "SMALL_SEGMENTS", 3)
+
+    async def story(site, rows):
+        day = today() if window_days else None
+
+        async def load_what_counts():
+            await run_load(rows, MANY, id="night", day=day, full=full, correct=True)
+            await run_load(rows, MORE, id="later", day=day)
+
+        await run_load(rows, one("wrong"), id="night", day=day, full=full)
+        early = await rows.cut("d", None, "early")
+        await load_what_counts()
+        waiting = await rows.cut("d", None, "waiting")
+        await eventually(lambda: rows.holdings("d").segments == 1)
+        (file,) = rows.store.state.files.values()
+        destroy(site, file)
+        await eventually(lambda: rows.holdings("d").unreadable)
+        assert rows.holdings("d").loads_to_send == ["night", "later"]
+        await load_what_counts()
+        assert await snapshot(rows, waiting) == expected_rows([MANY, MORE])
+        with pytest.raises(Refused, match="reload of lost rows"):
+            await snapshot(rows, early)
+
+    with_dataset(story, window_days=window_days)
 
 
 def test_a_load_is_known_after_its_receipts_are_forgotten(with_dataset, monkeypatch):

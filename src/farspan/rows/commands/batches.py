@@ -147,11 +147,14 @@ class Resent(Change):
     batch_id: str
     file: File
     lost: str  # a file of the group
+    revised: bool = False  # earlier releases repaired no group with a corrected load
 
     def apply(self, state: State, entry: Entry) -> None:
         ledger = state.ledger(self.dataset)
-        for files, receipts in losses.groups(state, ledger, [self.lost]):
+        for files, receipts, corrected_us in losses.groups(state, ledger, [self.lost]):
             if receipts is None or ledger.receipts.get(self.batch_id) not in receipts:
+                return
+            if corrected_us and not self.revised:
                 return
             if self.batch_id not in ledger.resent:
                 check_fresh(state, self.file)
@@ -160,6 +163,8 @@ class Resent(Change):
                 for receipt in receipts:
                     ledger.segments[ledger.resent.pop(receipt.batch_id)] = Segment.of(receipt)
                 state.drop(ledger, files)
+                if corrected_us:
+                    Forget(self.dataset, corrected_us, corrected_us).apply(state, entry)
 
 
 class SealLabel(Change):

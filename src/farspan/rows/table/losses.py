@@ -17,6 +17,7 @@ class Group(NamedTuple):
 
     files: list[str]
     receipts: list[Receipt] | None  # None if sending batches again cannot stand in for them
+    corrected_us: int = 0  # they stand in only from this stamp on, as some lines were corrected
 
 
 def unreadable(state: State, files: Collection[str], live: Collection[str]) -> list[str]:
@@ -43,7 +44,7 @@ def groups(state: State, ledger: Ledger, lost: Collection[str]) -> list[Group]:
     }
     merged = ledger.segments.keys() - whole.values()
     return [
-        Group(files, _receipts(ledger, first_us, last_us, whole))
+        _group(ledger, files, _receipts(ledger, first_us, last_us, whole))
         for first_us, last_us, files in _periods(ledger, merged)
         if not set(lost).isdisjoint(files)
     ]
@@ -114,5 +115,20 @@ def _receipts(
     if any(purge.rewritten_index and purge.time_us >= first_us for purge in ledger.purges.values()):
         return None
     merged = (r for r in receipts if first_us <= r.time_us <= last_us and (r.rows or not r.load))
-    kept = retention.not_dropped(ledger, (r for r in merged if _key(r) not in whole))
-    return kept if all(_can_be_sent(ledger, each) for each in kept) else None
+    return retention.not_dropped(ledger, (r for r in merged if _key(r) not in whole))
+
+
+def _group(ledger: Ledger, files: list[str], receipts: list[Receipt] | None) -> Group:
+    """Nobody has a corrected load's first lines, but no cut after the correction needs them."""
+    corrected_us = {each: _corrected_us(ledger, each) for each in receipts or ()}
+    wanted = [each for each, time_us in corrected_us.items() if not time_us]
+    if not wanted or not all(_can_be_sent(ledger, each) for each in wanted):
+        return Group(files, None if receipts else receipts)
+    return Group(files, wanted, max(corrected_us.values()))
+
+
+def _corrected_us(ledger: Ledger, batch: Receipt) -> int:
+    """The stamp of the last correction of its load, if that came after the batch."""
+    load = ledger.committed.get(batch.load or "")
+    ticket = batch.batch_id.partition("~")[2]  # the first releases had none
+    return load.time_us if load and load.corrects and ticket not in ("", load.ticket) else 0

@@ -23,10 +23,11 @@ async def take_again(store: Store, receipt: Receipt, content: Bytes) -> None:
     parts = (name for name, part in ledger.segments.items() if part.first_us == receipt.time_us)
     for name in [name for name in parts if state.files[name].digest == digest]:
         await restore(store, name, content)
-    for files, receipts in groups:
+    for files, receipts, _ in groups:
         if receipt in (receipts or ()):
             file = await store.save(content, digest)
-            await store.table.propose(Resent(receipt.dataset, receipt.batch_id, file, files[0]))
+            resent = Resent(receipt.dataset, receipt.batch_id, file, files[0], revised=True)
+            await store.table.propose(resent)
 
 
 async def restore(store: Store, name: str, content: Bytes) -> None:
