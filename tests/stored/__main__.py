@@ -10,6 +10,7 @@ import tarfile
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from importlib import metadata
 from pathlib import Path
@@ -27,7 +28,16 @@ from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
 from farspan.sitelog.machine import COMPACT_RECORDS
 from farspan.specs import ModelSpec, Weighting
-from tests.stored.survey import DATASET, LINES, LOADED, SITES, WINDOWED, survey
+from tests.stored.survey import (
+    DATASET,
+    HISTORY,
+    LINES,
+    LOADED,
+    SITES,
+    WINDOWED,
+    load_history,
+    survey,
+)
 
 ITEMS = ["007", "naïve", *(f"track {number}" for number in range(22))]
 KEPT = ("node.json", "sitelog", "rows", "versions", "audit")  # the rest is cache
@@ -109,6 +119,20 @@ def load_and_erase(client):
     client.rows.erase(LOADED, ["ann"])
 
 
+def leave_a_history_open(client):
+    """Its correction has staged one day, and holds the label."""
+
+    def die(stage, share):
+        if stage == "saving":
+            raise InterruptedError
+
+    today = datetime.now(UTC).date()
+    client.rows.create_dataset(HISTORY, columns=1, window_days=3660)
+    load_history(client, today, 1)
+    with suppress(InterruptedError):
+        load_history(client, today, 2, on_progress=die)
+
+
 def live(federation):
     """Play the history, and return what a later release must find."""
     history, (east, west) = History(federation), SITES
@@ -144,6 +168,7 @@ def live(federation):
     until(lambda: not home.versions.history("weighted")[0].unaware)
     load_and_erase(home)
     window = slide_a_window(federation, history)
+    leave_a_history_open(home)
     OperatorClient(home.connection).revoke(Revoke(east, "abc123", "lost"))
 
     # One site's log keeps every command, and the other's becomes a checkpoint of every table.

@@ -1,6 +1,9 @@
 """All that a federation's clients can read of its stored data, as plain values."""
 
+from datetime import timedelta
+
 import msgspec
+import pyarrow as pa
 
 from farspan import Client
 from farspan.client.operator import OperatorClient
@@ -10,6 +13,15 @@ DATASET = "plays"
 WINDOWED = "recent"  # a dataset and its model, which the first release lacks
 LOADED = "loaded"  # a dataset that `ingest` filled, from 0.2.0 on
 LINES = {"user": ["ann", "bo", "bo"], "item": ["a", "a", "late"], "value": [1, 2, 3]}
+HISTORY = "history"  # a dataset, its load and its label, from 0.8.0 on
+
+
+def load_history(client, today, value, **options):
+    """Two days, under the same id and label each time."""
+    days = [today - timedelta(back) for back in range(2)]
+    lines = pa.table({"user": ["ann", "bo"], "item": [0, 0], "value": [value] * 2, "at": days})
+    night = {"load_id": HISTORY, "seal": HISTORY, "correct": True}
+    return client.ingest(HISTORY, lines, day_column="at", **night, **options)
 
 
 def survey(federation, batch_ids, jobs):

@@ -7,7 +7,7 @@ import json
 import shutil
 import tarfile
 import time
-from datetime import datetime
+from datetime import date, datetime
 from functools import partial
 from pathlib import Path
 
@@ -22,7 +22,16 @@ from farspan.jobs.api import JobRequest
 from farspan.report.accuracy import check
 from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
-from tests.stored.survey import DATASET, LINES, LOADED, SITES, WINDOWED, survey
+from tests.stored.survey import (
+    DATASET,
+    HISTORY,
+    LINES,
+    LOADED,
+    SITES,
+    WINDOWED,
+    load_history,
+    survey,
+)
 
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
 YEAR_S = 365 * 86_400
@@ -124,6 +133,11 @@ def test_a_private_window_goes_on_the_next_night(archive, tmp_path):
             return client.model(WINDOWED, client.jobs.wait(job, PATIENCE_S).version).manifest
 
         manifest, second = night(), night()
+        owner = Client(federation.connect(SITES[0]))
+        if HISTORY in {dataset.name for dataset in owner.rows.datasets()}:
+            assert not owner.rows.sealed(HISTORY, HISTORY)
+            history = load_history(owner, date.fromisoformat(window["today"]), 2)
+            assert [day.corrected for day in history.loads] == [True] * 2 and not history.seal_held
     days = window["days"][2:]
     unbounded = "040411f", "0.2.0", "0.3.0", "0.4.0", "23cf76c"  # their versions have no row bound
     trusted = archive.name.removesuffix(".tar.xz") not in unbounded
