@@ -171,6 +171,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A pair and its reverse often had the same fingerprint](bug-reversed-pair-had-the-same-fingerprint.md)
 - [A second matrix silently replaced the first one's rows](bug-second-matrix-replaced-the-first.md)
 - [A history is one load](whole-histories.md)
+- [A lost file could not be repaired if a corrected load had gone into it](bug-corrected-load-stopped-a-repair.md)
 
 </details>
 

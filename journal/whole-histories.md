@@ -25,6 +25,15 @@ Two days may now have the same stamp and the same bytes, so the repair of lost f
 A restart applies stored entries with the new code, and nodes have different checkpoints. So an old entry must give exactly the old table.
 New entries are marked `revised`, and `rows/legacy/declared.py` has what differs for the others. A history that 0.7.0 left half saved is finished by its rerun.
 
+All 30,966 random entries that 0.7.0 had applied in a recorded test gave the same table, byte for byte, under the new code.
+
+## Checks
+
+`tests/inputs/test_random_commands.py` passes with 23 seeds, with and without a window. Five of its six default cases fail on 0.7.0.
+
+`python -m tests.campaign.races --seed 0 --restores 2` now has histories too. With 43 faults and two restores, it committed 16 histories, 5 full ones and
+8 corrections of them, and replayed 7. Its 65 versions, 274 lookups and 62 folders of scores all matched the plain dictionary.
+
 ## Cost
 
 The site must know every day's fingerprint before the first batch. Keeping all days sorted would take memory for each of up to 3,660 days, so the loader

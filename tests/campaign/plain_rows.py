@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import date
 
 Row = dict[str, int]  # by item
@@ -25,6 +25,12 @@ class Change:
     since: Stamp = (0, 0)  # the last change before it began
     stamp: Stamp = (0, 0)
     counted: int | None = None  # the site's word: rows left out, or keys found
+    days: dict[str, date] = field(default_factory=dict)  # of a history, by key
+
+
+def _of_day(history: Change, day: date) -> Change:
+    rows = {key: row for key, row in history.rows.items() if history.days[key] == day}
+    return replace(history, rows=rows, day=day, dated=day)
 
 
 @dataclass
@@ -70,11 +76,15 @@ class PlainRows:
         return dict(rows)
 
     def _add(self, change: Change) -> None:
-        dated = change.dated or date.min
-        kept = {k: row for k, row in change.rows.items() if self.first_days.get(k, dated) <= dated}
-        self._compare(change, len(change.rows) - len(kept))
         if change.correct:
             self.parts = [part for part in self.parts if part.change.id != change.id]
+        days = [_of_day(change, day) for day in set(change.days.values())] or [change]
+        self._compare(change, len(change.rows) - sum(map(self._add_day, days)))
+
+    def _add_day(self, change: Change) -> int:
+        """Returns the number of rows that count."""
+        dated = change.dated or date.min
+        kept = {k: row for k, row in change.rows.items() if self.first_days.get(k, dated) <= dated}
         if change.full:
             self.parts = [
                 part
@@ -82,6 +92,7 @@ class PlainRows:
                 if part.change.day != change.day or part.change.stamp > change.since
             ]
         self.parts.append(Part(change, kept))
+        return len(kept)
 
     def _compare(self, change: Change, count: int) -> None:
         if change.counted not in (None, count):

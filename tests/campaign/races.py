@@ -1,7 +1,8 @@
 """Changes of rows that race each other under faults: python -m tests.campaign.races.
 
-In each round, loads, corrections, batches, erasures, readmissions, a job, scoring and a backup run
-at once, and some loads stay open into later rounds. Now and then the site is wiped and restored.
+In each round, loads, histories, corrections, batches, erasures, readmissions, a job, scoring and a
+backup run at once, and some loads stay open into later rounds. Now and then the site is wiped and
+restored.
 Every version, lookup and folder of scores is held against a plain dictionary and float64 PCA.
 """
 
@@ -44,6 +45,7 @@ ITEMS = [f"item-{number:02d}" for number in range(40)]
 FIRST_ITEMS, K = 30, 3
 TODAY = datetime.now(UTC).date()
 DAYS = [TODAY - timedelta(back) for back in range(4)]
+HISTORY_DAYS = [TODAY - timedelta(back) for back in range(60)]  # so that some are not shared
 PATIENCE_S, RETRY_S = 300.0, 60.0  # for a job, and for a request
 TOLD_S = 4.0  # after which the other site remembers an erasure
 FAULTS = "kill", "pause", "isolate", "wipe", "old disk", "cut", "kill all"
@@ -71,6 +73,13 @@ def commit_after_hook(self, dataset, load, commit=RowsClient.commit_load):
     return hooks.answer
 
 
+def commit_history_after_hook(self, dataset, day, commit=RowsClient.commit_history):
+    hooks.before_commit()
+    days = commit(self, dataset, day)
+    hooks.answer = days[0]
+    return days
+
+
 def dense(rows: list[Row], items: list[str]) -> np.ndarray:
     return np.array([[row.get(item, 0) for item in items] for row in rows], float)
 
@@ -87,7 +96,7 @@ class Dataset:
         self.readings: list[Callable[[], None]] = []  # checked once their round has ended
         self.items = FIRST_ITEMS
         self.client.rows.create_dataset(
-            name, items=ITEMS[:FIRST_ITEMS], window_days=window * 9 or None
+            name, items=ITEMS[:FIRST_ITEMS], window_days=window * 65 or None
         )
         self.client.jobs.wait_dataset_declared(name)
         self.client.jobs.create_model(ModelSpec(name=name, dataset=name, k=K))
@@ -132,6 +141,9 @@ class Dataset:
             change.op, change.full = "replace", True
         elif kind == "batch":
             change.kind = kind
+        if change.days or (self.window and kind in ("load", "full") and pick([0, 1])):
+            days = self.random.sample(HISTORY_DAYS, pick([2, 3]))
+            change.day, change.days = None, {key: pick(days) for key in rows}
         return change
 
     def plain(self, until: Stamp | None = None) -> PlainRows:
@@ -160,7 +172,9 @@ class Dataset:
                 change.counted = answer.erased_rows
             else:
                 hooks.before_commit, hooks.answer = before_commit, None
-                change.counted = self.ingest(change, as_of, replay).erased_rows
+                loaded = self.ingest(change, as_of, replay)
+                days = loaded.loads if change.days else [loaded]
+                change.counted = sum(each.erased_rows for each in days)
                 answer = hooks.answer
         except Died:
             self.died.append(change)
@@ -177,14 +191,19 @@ class Dataset:
                 expect(change.stamp > change.since, f"{change.id} is before an earlier receipt")
                 self.changes.append(change)
                 kind = "correction" if change.correct else "full load" if change.full else None
-                tally["replayed" if replay else kind or change.kind] += 1
+                kind = "replayed" if replay else kind or change.kind
+                tally[f"{kind} (history)" if change.days else kind] += 1
                 say(self.name, replace(change, rows=len(change.rows)))
 
     def ingest(self, change: Change, as_of, replay: bool):
         lines = [(key, *entry) for key, row in change.rows.items() for entry in row.items()]
+        table = dict(zip(("user", "item", "plays"), zip(*lines, strict=True), strict=True))
+        if change.days:
+            table["at"] = [change.days[key] for key in table["user"]]
         return self.client.ingest(
             self.name,
-            pa.table(dict(zip(("user", "item", "plays"), zip(*lines, strict=True), strict=True))),
+            pa.table(table),
+            day_column="at" if change.days else None,
             op=change.op,
             load_id=change.id,
             day=change.day,
@@ -478,6 +497,7 @@ def main() -> int:
     parser.add_argument("--zones", type=int, choices=[3], help="with six nodes, and not three")
     options = parser.parse_args()
     staging.BATCH_BYTES, RowsClient.commit_load = 4000, commit_after_hook
+    RowsClient.commit_history = commit_history_after_hook
     nodes = {SITE: 6 if options.zones else 3, OTHER: 3}
     settings = {"zones": options.zones, "policy": "open", "threads": 1, "memory_bytes": 2**29}
     with Federation(options.folder / "nodes", [SITE, OTHER], nodes, **settings) as federation:
