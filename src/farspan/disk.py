@@ -83,7 +83,7 @@ class Reserve:
         with self._lock:
             held_bytes = self._held_bytes()
             for size_bytes in (least_bytes, wanted_bytes):
-                if held_bytes < size_bytes <= self._free_bytes() // 2:
+                if held_bytes < size_bytes <= self.free_bytes() // 2:
                     with open(self._path, "ab") as file:
                         os.posix_fallocate(file.fileno(), 0, size_bytes)
                     held_bytes = size_bytes
@@ -93,7 +93,7 @@ class Reserve:
 
     def has_room(self, least_bytes: int) -> bool:
         """Whether the least is held or can be, and a write leaves the rest of the wanted free."""
-        held_bytes, free_bytes = self._held_bytes(), self._free_bytes()
+        held_bytes, free_bytes = self._held_bytes(), self.free_bytes()
         lacking_bytes = self.wanted_bytes - held_bytes
         whole = lacking_bytes <= 0 or free_bytes >= lacking_bytes + least_bytes
         return whole and least_bytes <= max(held_bytes, free_bytes // 2)
@@ -101,14 +101,14 @@ class Reserve:
     def release_if_full(self) -> None:
         """Give the space up, if there is more of it than the disk has free."""
         with self._lock:
-            if self._free_bytes() < self._held_bytes():
+            if self.free_bytes() < self._held_bytes():
                 os.truncate(self._path, 0)
                 _released.add(self._folder)
 
     def _held_bytes(self) -> int:
         return self._path.stat().st_size if self._path.exists() else 0
 
-    def _free_bytes(self) -> int:
+    def free_bytes(self) -> int:
         return 0 if level("disk.full") else shutil.disk_usage(self._folder).free
 
 

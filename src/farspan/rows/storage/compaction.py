@@ -6,21 +6,24 @@ import random
 from collections import Counter
 from copy import copy
 from datetime import date
-from itertools import islice
+from itertools import cycle, islice, pairwise
 
 from msgspec import Struct, field
 from msgspec.structs import replace
 
 from farspan.concurrency import together
+from farspan.disk import LEAST_RESERVE_BYTES
 from farspan.errors import NotFound, Refused, Unavailable
 from farspan.failpoints import failpoint
+from farspan.rows.api import Dataset
 from farspan.rows.commands.upkeep import Drop, Swap
 from farspan.rows.reading.shards import Shards, split, stored_bytes
 from farspan.rows.segments import segment
 from farspan.rows.segments.records import SLOTS
 from farspan.rows.spans import SpanIndex
-from farspan.rows.state import FOREVER_US, File, Ledger, Retirement, Segment
+from farspan.rows.state import FOREVER_US, File, Ledger, Retirement, Segment, State
 from farspan.rows.storage.ageing import Ageing
+from farspan.rows.storage.room import Room
 from farspan.rows.storage.store import Store
 from farspan.rows.table import losses, retention
 from farspan.rows.timing import Timing
@@ -32,6 +35,8 @@ MANY_SEGMENTS = 2048  # a shard asks for each, so from here on larger ones are j
 LARGER_SEGMENTS = 8
 MAX_JOINED = 1024
 MERGE_TIMEOUT_S = 600.0
+ROOM_TIMEOUT_S = 60.0
+SURE_BYTES = LEAST_RESERVE_BYTES // 2  # for which even a full disk has room
 LONGEST_BACKOFF_TICKS = 60
 
 logger = logging.getLogger(__name__)
@@ -50,6 +55,21 @@ class Merge(Struct):
     erased_us: int = -1
     undo_us: int = -1
     retired: list[Retirement] = []  # to leave out
+    holders: list[str] = []  # the nodes that should get it, if that matters
+
+
+class Progress(Struct):
+    """A compaction is void once its ledger has taken a step that is not its own."""
+
+    dataset: Dataset
+    steps: int
+    room: Room
+
+    def ledger(self, state: State) -> Ledger:
+        """Raises if it is void."""
+        ledger = state.ledger(self.dataset.name)
+        ledger.check_no_step_since(self.steps, self.dataset.generation)
+        return ledger
 
 
 Output = tuple[File, Segment]
@@ -125,30 +145,66 @@ class Compactor:
             plans.append(
                 Merge({}, 0, SLOTS, day, fences, goal[0], periods, goal[1], undo_us, unread)
             )
+        progress = Progress(dataset, steps, Room(self._store))
         for whole in plans:
-            state, index = self._store.state, SpanIndex()
-            ledger = state.ledger(dataset.name)
-            ledger.check_no_step_since(steps, dataset.generation)
-            files = {
-                file: copy(part)
-                for file, part in ledger.segments.items()
-                if part.day in (whole.day, None) and part.first_us <= goal[0]
-            }
-            ranges = split(0, SLOTS, stored_bytes(state, files, 0, SLOTS), self._shards.part_bytes)
-            while ranges:
-                nodes = self._workers()
-                step, ranges = ranges[: len(nodes)], ranges[len(nodes) :]
-                merges = [
-                    replace(whole, files=index.overlapping(files, low, high), start=low, stop=high)
-                    for low, high in step
-                ]
-                made = list(filter(None, await together(map(self._merge_on, nodes, merges))))
-                used = {file for m in merges for file, s in m.files.items() if s.day == whole.day}
-                done = None if ranges or whole.day else goal
-                swap = Swap(dataset.name, steps, sorted(used), step[-1][1], made, done)
-                await self._swap(replace(swap, generation=dataset.generation, retired=(*unread,)))
-                steps += 1
+            await self._rewrite(progress, whole)
         logger.info("compacted %d files of dataset %s", inputs.total(), dataset.name)
+
+    async def _rewrite(self, progress: Progress, plan: Merge) -> None:
+        """Fold a range of slots, at whose ends all its files end too.
+
+        A file is freed only after its last slot, so a walk may need room for all rows of its
+        range. If that is lacking, the files are first cut in two, a few at a time.
+        """
+        files, start, stop = self._inputs(progress, plan), plan.start, plan.stop
+        size_bytes = stored_bytes(self._store.state, files, start, stop)
+        small = stop - start == 1 or size_bytes <= SURE_BYTES
+        if small or size_bytes <= await progress.room.measure():
+            await self._walk(progress, plan, files, size_bytes)
+            return
+        progress.room.scarce, middle = True, (start + stop) // 2
+        wide = {n: s for n, s in files.items() if s.day == plan.day and s.start < middle < s.stop}
+        await self._halve(progress, wide, middle, plan.day)
+        await self._rewrite(progress, replace(plan, stop=middle))
+        await self._rewrite(progress, replace(plan, start=middle))
+
+    def _inputs(self, progress: Progress, plan: Merge) -> dict[str, Segment]:
+        ledger = progress.ledger(self._store.state)
+        return {
+            file: copy(part)
+            for file, part in ledger.segments_in(plan.start, plan.stop).items()
+            if part.day in (plan.day, None) and part.first_us <= plan.horizon_us
+        }
+
+    async def _walk(
+        self, progress: Progress, plan: Merge, files: dict[str, Segment], size_bytes: int
+    ) -> None:
+        index = SpanIndex()
+        ranges = split(plan.start, plan.stop, size_bytes, self._shards.part_bytes)
+        while ranges:
+            count = len(self._workers())
+            step, ranges = ranges[:count], ranges[count:]
+            merges = [
+                replace(plan, files=index.overlapping(files, low, high), start=low, stop=high)
+                for low, high in step
+            ]
+            last = step[-1][1] == SLOTS and not plan.day
+            await self._step(progress, merges, (plan.horizon_us, plan.erased_us) if last else None)
+
+    async def _halve(
+        self, progress: Progress, files: dict[str, Segment], middle: int, day: date | None
+    ) -> None:
+        """Like a join, it keeps every version."""
+        sizes_bytes = {file: self._store.state.files[file].size_bytes for file in files}
+        while sizes_bytes:
+            most_bytes = len(self._workers()) * self._shards.part_bytes
+            step, merges = _take(sizes_bytes, min(most_bytes, await progress.room.measure())), []
+            while step:
+                group = {file: files[file] for file in _take(step, self._shards.part_bytes)}
+                ends = [slot for part in group.values() for slot in (part.start, part.stop)]
+                for low, high in pairwise([min(ends), middle, max(ends)]):
+                    merges.append(Merge(group, low, high, day))
+            await self._step(progress, merges)
 
     def _small_segments(self, ledger: Ledger, day: date | None) -> dict[str, Segment]:
         """A day's small segments, if there are enough to join, and no more than fit in one part."""
@@ -167,12 +223,25 @@ class Compactor:
         return dict(islice(small.items(), MAX_JOINED)) if len(small) >= enough else {}
 
     async def _join(self, ledger: Ledger, small: dict[str, Segment], day: date | None) -> None:
-        dataset, steps = ledger.dataset, ledger.steps
-        output = await self._merge_on(self._workers()[0], Merge(small, 0, SLOTS, day))
-        made = [output] if output else []
+        progress = Progress(ledger.dataset, ledger.steps, Room(self._store))
+        await self._step(progress, [Merge(small, 0, SLOTS, day)])
+
+    async def _step(
+        self, progress: Progress, merges: list[Merge], done: tuple[int, int] | None = None
+    ) -> None:
+        """The merges' outputs take over from their own day's inputs, up to their last slot."""
+        progress.ledger(state := self._store.state)
+        for each in merges:
+            size_bytes = stored_bytes(state, each.files, each.start, each.stop)
+            each.holders = progress.room.allot(size_bytes)
+        made = await together(map(self._merge_on, cycle(self._workers()), merges))
+        used = {file for m in merges for file, part in m.files.items() if part.day == m.day}
+        dataset, stop = progress.dataset, max(merge.stop for merge in merges)
+        swap = Swap(dataset.name, progress.steps, sorted(used), stop, [*filter(None, made)], done)
         await self._swap(
-            Swap(dataset.name, steps, list(small), SLOTS, made, None, dataset.generation)
+            replace(swap, generation=dataset.generation, retired=tuple(merges[0].retired))
         )
+        progress.steps += 1
 
     async def _swap(self, swap: Swap) -> None:
         failpoint("rows.before_swap")
@@ -212,7 +281,17 @@ class Compactor:
         digest = await self._host.io(segment.digest_of, built.content)
         stamps = built.first_us, built.last_us
         part = Segment(start, stop, stop - start, *stamps, built.rows, built.entries, merge.day)
-        return await self._store.save(built.content, digest), part
+        return await self._store.save(built.content, digest, preferred=merge.holders), part
+
+
+def _take(sizes_bytes: dict[str, int], most_bytes: int) -> dict[str, int]:
+    """Remove the last file, and as many before it as fit."""
+    taken: dict[str, int] = {}
+    while sizes_bytes and (not taken or next(reversed(sizes_bytes.values())) <= most_bytes):
+        file, size_bytes = sizes_bytes.popitem()
+        taken[file] = size_bytes
+        most_bytes -= size_bytes
+    return taken
 
 
 def _load_fences(ledger: Ledger, day: date | None, apart: list[Retirement]) -> list[int]:

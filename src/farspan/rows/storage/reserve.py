@@ -44,6 +44,13 @@ class Reserves:
         """Whether this node lacks its reserve, and the room to take it back. It blocks."""
         return not self._own.has_room(LEAST_RESERVE_BYTES)
 
+    def free_for_rewriting(self) -> int:
+        """The free bytes, which on a full disk include the reserve's. It blocks."""
+        self._own.release_if_full()
+        with suppress(Unavailable):
+            self.keep()  # as the next write would
+        return self._own.free_bytes()
+
     async def release_where_full(self) -> None:
         """The site log needs room too, and without it nobody knows which nodes are live."""
         host = self._host

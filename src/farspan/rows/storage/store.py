@@ -98,10 +98,15 @@ class Store:
         return self.table.state
 
     async def save(
-        self, content: Bytes, digest: str, urgent: bool = False, new_rows: bool = False
+        self,
+        content: Bytes,
+        digest: str,
+        urgent: bool = False,
+        new_rows: bool = False,
+        preferred: Collection[str] = (),
     ) -> File:
         """Fsync the content on enough nodes. It is garbage unless the log names it soon."""
-        copies = await self.write(content, urgent=urgent, new_rows=new_rows)
+        copies = await self.write(content, urgent=urgent, new_rows=new_rows, preferred=preferred)
         kept = self.host.log.placement().best(copies)
         return File(digest, len(content), {node: copies[node] for node in kept})
 
@@ -112,6 +117,7 @@ class Store:
         only: str | None = None,
         urgent: bool = False,
         new_rows: bool = False,
+        preferred: Collection[str] = (),
     ) -> dict[str, str]:
         """Fsync the copies that a file on `held` lacks, and return them. There may be extra ones.
 
@@ -123,7 +129,7 @@ class Store:
             await log.changed(PATIENCE_S / 10)  # liveness follows an election
         order = [only] if only else list(log.members())
         shuffle(order)
-        order = log.slow_last(order)
+        order = sorted(log.slow_last(order), key=lambda node: node not in preferred)
         writing: dict[asyncio.Task[None], tuple[str, str]] = {}
         copies: dict[str, str] = {}
         failed: dict[str, str] = {}  # by node, the cause

@@ -20,9 +20,13 @@ from farspan.rows.commands.upkeep import EndEpoch, Mark, Swept
 from farspan.rows.state import Purge, epoch_of
 from farspan.rows.storage.store import COPY_PATTERN, Store, Whole
 from farspan.rows.timing import Timing
+from farspan.transport.api import Method
 
 SCRUB_BYTES_PER_S = 20e6  # at most
 NOTED_FILES = 16  # at each change of the log
+
+MAKE_ROOM: Method[None, int] = Method("rows.make_room", None, int)
+"""Deletes what the log has dropped, gives up the reserve if need be, and tells the free bytes."""
 
 logger = logging.getLogger(__name__)
 
@@ -52,6 +56,8 @@ class Sweeper:
         self._inherited: set[str] | None = None  # unnamed copies that the first sweep found
         self._rejected: dict[str, object] = {}  # damaged copies, as they were when last read
         self.kept: Callable[[], Kept] = Kept
+        self._sweeping = asyncio.Lock()
+        self._host.rpc.serve(MAKE_ROOM, self._make_room)
 
     def erased_index(self) -> int:
         """The last entry that retired files with erased rows. No earlier backup may keep them."""
@@ -87,14 +93,25 @@ class Sweeper:
             changed = index != swept_at and self._mine().keys() != self._named
             overdue = time.monotonic() > swept_s + self._timing.sweep_s
             if changed or overdue or store.suspects or self._unconfirmed_epochs():
-                try:
-                    await self._sweep()
-                    swept_s = time.monotonic()
-                except (Unavailable, OSError) as error:
-                    logger.warning("sweeping the rows folder failed: %s", error)
-                    swept_s = -math.inf
+                swept_s = time.monotonic() if await self._try_to_sweep() else -math.inf
             swept_at = index
             await asyncio.sleep(self._timing.pause_s(len(store.state.files)))
+
+    async def _make_room(self, _: None) -> int:
+        log = self._host.log
+        await log.until(lambda: log.caught_up)
+        await log.sync()
+        await asyncio.shield(self._host.spawn(self._try_to_sweep()))  # it notes what it has seen
+        return await self._host.io(self._store.reserves.free_for_rewriting)
+
+    async def _try_to_sweep(self) -> bool:
+        try:
+            async with self._sweeping:
+                await self._sweep()
+        except (Unavailable, OSError) as error:
+            logger.warning("sweeping the rows folder failed: %s", error)
+            return False
+        return True
 
     async def _sweep(self) -> None:
         store, node = self._store, self._host.config.node
