@@ -286,3 +286,4 @@ and the old limit stays as an expected failure.
 | `border/test_relay.py` | The test of a cut link still gives both relays one round trip. A new one checks the measured round trips, direct and relayed, on links of 500 ms, which a busy machine cannot blur. |
 | `rows/test_counts.py` | The old test spoilt a holder's cache of listings, with one shard and with four. Today's cache is of page tables, and a new test spoils that, with one shard and with four. Shortening the answer itself after its checksum has passed is noticed only for whole files: with four shards, 98 of 99 rows came. No fault of a disk or link can do that. |
 | `campaign/test_private_campaign.py` | [Two tests of the checker](bug-checker-tests-needed-luck.md) no longer depend on which jobs commit. |
+| `test_fit.py` | The limit of 32,000 bytes outside jobs covers the second before the cutoff again. Only the small calls by which starting sites poll each other are left out of that second. |

@@ -87,8 +87,14 @@ def counted_for_the_job(manifest, folder):
     since_us = manifest["cutoff_us"] - 10**6  # a line is written before its bytes leave
     others = [line for line in sent if not line.get("job") and line["time_us"] > since_us]
     assert all(line.get("round") is None for line in others)  # only a job's messages have one
-    # Before the cutoff no job exists, and how much of the sites' start-up is that near varies.
-    during = [line for line in others if line["time_us"] >= manifest["cutoff_us"]]
+    # Starting sites keep asking each other for news, and how much of that is so near varies.
+    polls = "jobs.view", "jobs.choices", "jobs.history"
+    during = [
+        line
+        for line in others
+        if line["time_us"] >= manifest["cutoff_us"]
+        or not (line["kind"].endswith(polls) and line["bytes"] < 1000)
+    ]
     assert sum(line["bytes"] for line in during if line.get("sha256")) < 32_000
     return manifest["wan_bytes_counted_by_links"] - sum(line["bytes"] for line in others)
 
