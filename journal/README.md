@@ -377,5 +377,11 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 
 - [Tests were eased after they failed](bug-eased-tests.md)
 - [The tests of the campaign's checker needed a lucky job](bug-checker-tests-needed-luck.md)
+- [A new authority locked running clients out](bug-clients-kept-old-profiles.md)
+- [One erasure filled disks that were a third empty](bug-erasure-filled-the-disks.md)
+- [One expired node was blamed on the admin's profile](bug-one-expired-node.md)
+- [`status` passed a site that could save no rows](bug-status-missed-a-site-without-room-for-copies.md)
+- [Deleting a retired site's trust file made every node unready](bug-trust-file-of-a-retired-site.md)
+- [A waiting read outlived its revocation](bug-wait-outlived-its-revocation.md)
 
 </details>

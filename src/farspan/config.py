@@ -110,6 +110,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     version_lease_s: float
     max_model_age_s: float
     failpoints: bool
+    file: Path | None = None  # from which it was read
 
     @property
     def address(self) -> str:
@@ -250,6 +251,7 @@ def _convert(value: Any, kind: Any, where: str = "") -> Any:
 def load_node(path: Path, site: str, node: str, zone: str | None = None) -> NodeConfig:
     """Read the configuration file as one of its nodes, which a scheduler may have put in `zone`."""
     config = read_file(path, FederationConfig).for_node(path.absolute().parent, site, node)
+    config = msgspec.structs.replace(config, file=path.absolute())
     if zone is None:
         return config
     if not zone:
@@ -257,6 +259,11 @@ def load_node(path: Path, site: str, node: str, zone: str | None = None) -> Node
     if (listed := config.zones.get(node, zone)) != _convert(zone, Name, "--zone"):
         raise BadInput(f"--zone is {zone}, but {path} puts node {node} in zone {listed}")
     return msgspec.structs.replace(config, zones=config.zones | {node: zone})
+
+
+def configured_sites(config: NodeConfig) -> list[str]:
+    """Those that the node would know after a restart."""
+    return sorted(read_file(config.file, FederationConfig).sites) if config.file else config.sites
 
 
 def split_address(address: str) -> tuple[str, int]:

@@ -25,18 +25,18 @@ HEALTH = SimpleNamespace(
 WELL = {"write_error": None, "write_wait_s": 0, "unreached": [], "log": None}
 
 
-def problems(progress=None, datasets=(), links=(), **n1):
+def problems(progress=None, datasets=(), links=(), states=("up",) * 3, **n1):
     nodes = [
         NodeStatus(
             node=node,
             address="",
-            state="up",
+            state=state,
             role="keeper",
             threads=1,
             health=HEALTH,
             checkup=Checkup(running_share=1, idle=True, **WELL | (n1 if node == "n1" else {})),
         )
-        for node in ("n0", "n1", "n2")
+        for node, state in zip(("n0", "n1", "n2"), states, strict=True)
     ]
     job = SimpleNamespace(job="j", ended=False, progress=progress, waiting_for={}, holdups=[])
     status = SiteStatus(
@@ -107,3 +107,9 @@ def test_the_loss_of_a_deleted_dataset_hides_no_other():
     deleted = Loss(site="b", witness="b", since_us=0, found_us=1, dataset="d")
     restored = Loss(site="b", witness="a", since_us=10**15, found_us=2)
     assert sorted(causes(deleted, restored)) == sorted(causes(deleted) + causes(restored))
+
+
+def test_a_site_is_critical_once_too_few_nodes_take_copies():
+    assert not severities(states=("up", "up", "draining"))
+    assert "critical" not in severities(states=("up", "down", "up"))
+    assert "critical" in severities(states=("up", "down", "draining"))

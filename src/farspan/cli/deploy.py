@@ -9,7 +9,7 @@ import typer
 from farspan.cli.common import ConfigArgument, JsonOption, ProfileOption, connect, note, show, table
 from farspan.client.operator import OperatorClient
 from farspan.config import load_node
-from farspan.errors import BadInput, Unavailable
+from farspan.errors import BadInput, Forbidden, Unavailable
 from farspan.node.api import Health, MemberStatus
 from farspan.node.launch import become_node
 
@@ -149,9 +149,9 @@ def health(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
     for address in connection.addresses:
         try:
             answer = answers[address] = OperatorClient(connection).health(address)
-        except Unavailable:
-            answers[address] = None
-            rows.append([address, "", "", "", "does not answer"])
+        except Unavailable as error:
+            answers[address], refused = None, isinstance(error.__cause__, Forbidden)
+            rows.append([address, "", "", "", error if refused else "does not answer"])
         else:
             state = "ready" if answer.ready else answer.trouble or "catching up"
             rows.append([address, answer.node, answer.release, answer.leader or "none", state])

@@ -8,6 +8,7 @@ import ssl
 import threading
 import time
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Self, TypeVar, overload
 from urllib.parse import quote, urlencode
@@ -20,7 +21,7 @@ from farspan.config import Profile, read_file
 from farspan.errors import BadInput, FarspanError, Forbidden, Unavailable
 from farspan.transport.api import ATTEMPT_HEADER
 
-__all__ = ["HEDGED_ITEMS", "PROFILE_VARIABLE", "Connection", "Reply", "url"]
+__all__ = ["HEDGED_ITEMS", "PROFILE_VARIABLE", "Connection", "Reply", "Untrusted", "url"]
 
 PROFILE_VARIABLE = "FARSPAN_PROFILE"
 FIRST_PAUSE_S = 0.02
@@ -40,6 +41,10 @@ def url(*segments: object) -> str:
     return "/v1/" + "/".join(quote(str(segment), safe="") for segment in segments)
 
 
+class Untrusted(Forbidden):
+    """No node that was asked has a certificate that the profile accepts."""
+
+
 class Connection:
     """Sends requests from any number of threads, and rides out the loss of nodes.
 
@@ -55,7 +60,7 @@ class Connection:
         if not profile:
             raise BadInput(f"no profile: pass --profile FILE or set {PROFILE_VARIABLE}")
         self.profile = Path(profile)
-        settings = read_file(self.profile, Profile)
+        self._settings = settings = read_file(self.profile, Profile)
         self.site = settings.site
         self.addresses = settings.addresses
         self.retry_s = retry_s
@@ -103,15 +108,23 @@ class Connection:
         while True:
             errors: dict[str, Unavailable] = {}
             targets = [address] if address else self._in_order(spread)
-            if hedge:
-                reply = self._ask_hedged(targets, request, errors)
-            else:
-                reply = self._ask_in_turn(targets, attempts, errors, watched)
+            settings = self._settings
+            try:
+                if hedge:
+                    reply = self._ask_hedged(targets, request, errors)
+                else:
+                    reply = self._ask_in_turn(targets, attempts, errors, watched)
+            except Forbidden:
+                if self._is_reissued(settings):
+                    continue
+                raise
             if reply is not None:
                 return reply
+            if self._is_reissued(settings):
+                continue
             causes = "; ".join(f"{target}: {error}" for target, error in errors.items())
             if all(isinstance(e.__cause__, ssl.SSLCertVerificationError) for e in errors.values()):
-                raise Forbidden(f"{self.profile} does not trust site {self.site} ({causes})")
+                raise Untrusted(f"{self.profile} does not trust site {self.site} ({causes})")
             if time.monotonic() + pause_s > deadline:
                 answers = {None if error.__cause__ else str(error) for error in errors.values()}
                 if len(errors) > 1 and len(answers) == 1 and (answer := answers.pop()):
@@ -141,6 +154,16 @@ class Connection:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _is_reissued(self, used: Profile) -> bool:
+        """Whether the file has another profile of the site by now, which is then taken up."""
+        with suppress(BadInput, Forbidden):
+            settings = read_file(self.profile, Profile)
+            if settings != self._settings and settings.site == self.site:
+                old, self._links = self._links, Links(self.profile, settings)
+                self._settings, self.addresses = settings, settings.addresses
+                old.close()
+        return self._settings != used
 
     def _in_order(self, spread: int) -> list[str]:
         """Each client has its own order, so a dead node's clients spread over all the others."""

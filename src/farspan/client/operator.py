@@ -3,7 +3,7 @@
 import time
 from collections.abc import Callable, Iterator
 
-from farspan.client.connection import Connection, url
+from farspan.client.connection import Connection, Untrusted, url
 from farspan.errors import NotFound, Unavailable
 from farspan.exposure.api import Standing
 from farspan.jobs.api import Resume, SiteChange, Sites
@@ -22,7 +22,11 @@ class OperatorClient:
 
     def health(self, address: str) -> Health:
         """One node's own view. Raises `Unavailable` at once if it is down."""
-        return self._connection.call("GET", url("health"), Health, address=address, retry_s=0)
+        try:
+            return self._connection.call("GET", url("health"), Health, address=address, retry_s=0)
+        except Untrusted as error:
+            self._connection.request("GET", url("health"), retry_s=0)  # the profile may be wrong
+            raise Unavailable(f"its certificate is refused: {error}") from error
 
     def members(self) -> list[MemberStatus]:
         return self._connection.call("GET", url("nodes"), list[MemberStatus])

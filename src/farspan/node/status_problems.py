@@ -94,7 +94,8 @@ def _of_node(status: SiteStatus, node: NodeStatus) -> Iterator[Problem]:
     health = node.health
     if health is None:
         if node.state == "down":
-            yield warning(f"is down ({node.address})", "Start it, or replace it.")
+            advice = "Start it, or replace it. If it runs, see `farspan node health`."
+            yield warning(f"is down ({node.address})", advice)
         else:
             yield warning(f"does not answer node {status.node}", "Check it and its network.")
         return
@@ -137,6 +138,14 @@ def _of_disks(status: SiteStatus) -> Iterator[Problem]:
             f"too few nodes of site {status.site} can write, so it saves no rows and runs no jobs"
         )
         advice = f"Repair the disks of {', '.join(sorted(failing))}."
+        yield Problem("critical", status.site, cause, advice)
+        return
+    members = [node for node in status.nodes if node.state != "draining"]
+    takers = [node.node for node in members if node.state != "down" and node.node not in failing]
+    placement = Placement(frozenset(node.node for node in members), zones)
+    if status.leader and not placement.is_enough(takers):
+        cause = f"too few nodes of site {status.site} take copies, so it saves no rows"
+        advice = "Start or repair the other nodes, or stop draining one."
         yield Problem("critical", status.site, cause, advice)
 
 

@@ -150,6 +150,8 @@ class Api:
         reservation = request[_RESERVATION] = Reservation(pool)
         try:
             response = await handler(request)
+            if request.method == "GET" and not response.prepared:  # it may have waited for long
+                self._identity.check_not_revoked(request[_CALLER])
             body = response.body if isinstance(response, web.Response) else None
             if isinstance(body, bytes) and len(body) > PIECE_BYTES:
                 await reservation.add(max(0, len(body) - reservation.size_bytes))

@@ -7,15 +7,16 @@ for a third site.
 
 import ssl
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import lru_cache
+from itertools import chain
 
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.serialization import Encoding
 from cryptography.x509.oid import NameOID
 
-from farspan.config import NodeConfig
+from farspan.config import NodeConfig, configured_sites
 from farspan.errors import BadInput, Forbidden
 from farspan.transport.api import ANY_CLIENT, Caller
 
@@ -44,16 +45,18 @@ class Identity:
             files = [path.read_bytes()]
             authorities = {}
             for site, path in config.ca_files.items():
+                if not path.exists() and site not in configured_sites(config):
+                    continue
                 files.append(path.read_bytes())
                 authorities[site] = x509.load_pem_x509_certificates(files[-1])
             if files == self._files:
                 return False
             path = config.key_file
             own = x509.load_pem_x509_certificate(files[0])
-            server = self._context(ssl.PROTOCOL_TLS_SERVER, authorities)
+            server = self._context(ssl.PROTOCOL_TLS_SERVER, chain(*authorities.values()))
             clients = {
-                site: self._context(ssl.PROTOCOL_TLS_CLIENT, {site: trusted})
-                for site, trusted in authorities.items()
+                site: self._context(ssl.PROTOCOL_TLS_CLIENT, authorities.get(site, []))
+                for site in config.ca_files
             }
             if path.read_bytes() != files[0]:  # OpenSSL reads the key only from its file
                 raise ValueError("it changed while it was being read")
@@ -86,9 +89,12 @@ class Identity:
             raise Forbidden("the certificate is not signed by exactly one site's authority")
         if caller.expires_s < time.time():
             raise Forbidden(f"the certificate of {caller.name}, or its authority, has expired")
+        self.check_not_revoked(caller)
+        return caller
+
+    def check_not_revoked(self, caller: Caller) -> None:
         if self.is_revoked(caller):
             raise Forbidden(f"the certificate of {caller.name} ({caller.serial}) is revoked")
-        return caller
 
     def _check_own(self, own: x509.Certificate, authorities: Authorities) -> Caller:
         config, path = self._config, self._config.key_file
@@ -104,15 +110,14 @@ class Identity:
             raise BadInput(f"{path} has expired; `farspan credentials renew` makes a new one")
         return me
 
-    def _context(self, protocol: int, authorities: Authorities) -> ssl.SSLContext:
+    def _context(self, protocol: int, trusted: Iterable[x509.Certificate]) -> ssl.SSLContext:
         context = ssl.SSLContext(protocol)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.check_hostname = False
         context.verify_mode = ssl.CERT_REQUIRED
         context.load_cert_chain(self._config.key_file)
-        for trusted in authorities.values():
-            der = b"".join(authority.public_bytes(Encoding.DER) for authority in trusted)
-            context.load_verify_locations(cadata=der)
+        for authority in trusted:
+            context.load_verify_locations(cadata=authority.public_bytes(Encoding.DER))
         return context
 
 
