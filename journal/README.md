@@ -307,6 +307,19 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Restores that nobody noticed, and a consent that came back](bug-unnoticed-restores.md)
 - [Deleting a dataset dropped its erasures](bug-a-deletion-dropped-erasures.md)
 - [Release 0.6.0 opened the data folders of 0.7.0](bug-an-older-release-opened-the-folder.md)
+- [The backup of a site that had gone back hid a better one](bug-a-backup-hid-a-better-one.md)
+- [An erasure in a deleted dataset blocked `site resume`](bug-a-deleted-dataset-blocked-the-resumption.md)
+- [A site that had noticed its loss took tonight's load](bug-a-noticed-loss-took-loads.md)
+- [An added site copied too little, and the wrong latest version](bug-a-replaced-site-left-versions-at-one.md)
+- [A repeated readmission undid a newer erasure](bug-a-replay-undid-a-new-erasure.md)
+- [A restore to before the site joined forgot its erasures](bug-a-restore-to-before-joining.md)
+- [Retiring the only witness of an erasure went unrecorded](bug-a-retired-witness.md)
+- [A second restore forgot a later backup's erasures](bug-a-second-restore-forgot-erasures.md)
+- [A wiped site only counted its lost erasures](bug-a-wiped-site-only-counted.md)
+- [An heir added items before it had the retired owner's](bug-an-heir-forked-the-catalogue.md)
+- [`site resume` took "latest" back](bug-resuming-took-latest-back.md)
+- [The first of two restored sites never asked again](bug-sites-restored-in-turn.md)
+- [One state for "this site has lost its past"](one-state-for-a-loss.md)
 
 </details>
 

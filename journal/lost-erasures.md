@@ -1,5 +1,7 @@
 # A restored site repeats its erasures before it resumes
 
+Release 0.8.0 changed the rules and limits below; see [one state for a loss](one-state-for-a-loss.md).
+
 ## The problem
 
 A site that is restored from a backup has its erased users back, and no bar against their keys. `site resume --reloaded` took the admin's word that all erasures had been repeated.

@@ -120,7 +120,7 @@ async def test_pruning_takes_erased_rows_out_of_the_store(stage, store):
 
     await wipe(stage, "b")  # and its nightly backup runs before anybody has restored it
     await backups(stage, "b").back_up(store.with_name("elsewhere"))
-    await stage.put("b", "tonight")
+    await stage.put("b", "tonight", replay=True)
     with pytest.raises(Conflict, match="from before site b was wiped"):
         await backups(stage, "b").back_up(store, keep_days=0)
     await wipe(stage, "b")

@@ -89,7 +89,8 @@ class Admin:
         return list(self._operator.sites().told_until_us.values())
 
     def _put(self, number: int) -> Receipt:
-        return insist(f"batch {number}", lambda: self._workload.put(self._site, number).receipt)
+        put = partial(self._workload.put, self._site, number, replay=True)
+        return insist(f"batch {number}", lambda: put().receipt)
 
     def _answer_every_batch(self, known: dict[int, Receipt]) -> dict[int, Receipt]:
         """The known receipts, and one for every other batch of the site's life, oldest first."""

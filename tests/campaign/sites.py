@@ -218,7 +218,7 @@ class Sites:
                     yield f"{key} is {view[key]!s:.200} at {site}, {own[key]!s:.200} at home"
 
     def _view(self, site: str) -> dict[str, object]:
-        """A restored or added site copies only the latest version."""
+        """A restored or added site need not copy every version."""
         client = self._client(site)
         view: dict[str, object] = {
             "the dataset": client.rows.dataset("d").id,
@@ -263,7 +263,8 @@ class Sites:
         return job
 
     def _put(self, row: Row) -> object:
-        return self._client(row.site).rows.put("d", f"batch{row.number}", row.batch())
+        rows, replay = self._client(row.site).rows, row.saved_s < math.inf
+        return rows.put("d", f"batch{row.number}", row.batch(), replay=replay)
 
     def _await_row(self, site: str) -> None:
         since_s = time.time()

@@ -414,7 +414,7 @@ def errors_are_explicit(facts: Facts) -> Findings:
                 Cancel,
             ):
                 foreseen |= facts.job_disturbed(event.job)
-            elif event.error == "NotFound":
+            elif event.error == "NotFound" or (kind is Put and "with --replay" in event.message):
                 foreseen |= facts.disturbed(event.start_s, event.end_s, event.site)
             if event.error and event.error not in errors and not foreseen:
                 yield f"{kind.__name__} at {event.site} got {event.error}: {event.message}"

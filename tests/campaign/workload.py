@@ -267,11 +267,12 @@ class Workload:
                 if put.receipt:
                     saved.append(number)
 
-    def put(self, site: str, number: int, forged: bool = False) -> Put:
+    def put(self, site: str, number: int, forged: bool = False, replay: bool = False) -> Put:
         batch = make_rows(self.setup.seed, self.sites.index(site), number, forged).batch(site)
         put = Put(site=site, number=number, life=self.lives[site], forged=forged)
         with self._record.during(put):
-            put.receipt = self.clients[site].rows.put(self.setup.dataset, f"b{number}", batch)
+            rows = self.clients[site].rows
+            put.receipt = rows.put(self.setup.dataset, f"b{number}", batch, replay=replay)
         return put
 
     # Submitters

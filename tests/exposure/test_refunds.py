@@ -1,6 +1,7 @@
 """Two faults in one job refund nothing to a site that was a message ahead of the others."""
 
 from farspan.failpoints import Faults, arm
+from farspan.jobs.api import Resume
 from tests.exposure.test_unfinished import all_closed, resume
 from tests.jobs.stage import SITES, on_stage
 from tests.support.site import eventually
@@ -57,7 +58,8 @@ async def test_a_site_that_is_lost_with_the_home_gets_nothing_back(stage):
     await stage.lose("a")
     stage.wipe("b")
     await stage.start("b")
-    for site in "ba":
-        await resume(stage, site)
+    await resume(stage, "a")
+    await eventually(lambda: stage.table("b").history.open_loss())
+    await stage.operator["b"].resume(Resume(rows="lost", accept_lost_erasures=True))
     await all_closed(stage)
     assert stage.spent("b") >= 3 + first - 1e-9

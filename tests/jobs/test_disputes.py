@@ -79,9 +79,9 @@ async def test_a_fork_that_another_site_took_is_mended_without_the_sound_site_s_
     assert [await stage.rows[site].catalogue("named") for site in SITES] == [["x", "y", "lost"]] * 3
 
 
-async def load(stage, site, users):
+async def load(stage, site, users, replay=False):
     table = pa.table({"user": users, "item": ["x"] * len(users)})
-    return await asyncio.to_thread(client(stage, site).ingest, "named", table)
+    return await asyncio.to_thread(client(stage, site).ingest, "named", table, replay=replay)
 
 
 @on_stage()
@@ -95,7 +95,7 @@ async def test_a_site_that_drops_its_forked_copy_stops_jobs_and_remembers_its_er
     await eventually(lambda: not stage.table("a").unasked)
     with pytest.raises(Refused, match="has dropped its own rows"):
         await run(stage, "j2")
-    assert (await load(stage, "a", ["stays", "erased", "held"])).erased_rows == 1
+    assert (await load(stage, "a", ["stays", "erased", "held"], replay=True)).erased_rows == 1
     await resume(stage, "a")
     number = (await run(stage, "j3")).version
     assert stage.services("a").versions.manifest("n", number).solution.rows == 1

@@ -15,11 +15,14 @@ from tests.support.site import eventually
 DAY_US = 86_400 * 10**6
 
 
-@pytest.mark.parametrize("traceless", [False, True])
-@on_stage()
-async def test_a_leader_s_leap_does_not_postdate_a_loss(stage, request, traceless):
-    if traceless:
+@pytest.fixture(params=[False, True])
+def traceless(request):
+    if request.param:
         request.getfixturevalue("by_snapshot")
+
+
+@on_stage()
+async def test_a_leader_s_leap_does_not_postdate_a_loss(stage, traceless):
     site = stage.cluster["b"]
     requests = site.hosts[await site.leader()].log._requests
     now_us = requests._now_us
@@ -52,7 +55,7 @@ async def test_a_resumption_that_is_cut_short_lists_its_loss_once(stage, monkeyp
     monkeypatch.setattr(Table, "propose", failing_once)
     with pytest.raises(NotReady):
         await stage.operator["b"].resume(Resume(rows="lost"))
-    await stage.put("b", "meanwhile")
+    await stage.put("b", "meanwhile", replay=True)
     for _ in range(2):
         (loss,) = await stage.operator["b"].resume(Resume(rows="lost"))
         assert loss.settlement

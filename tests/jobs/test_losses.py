@@ -58,7 +58,7 @@ async def test_a_restored_site_is_found_though_it_loads_more_than_it_lost_and_no
     await asyncio.gather(stage.stop("a"), stage.stop("b"))
     await stage.lose("c")
     for number in range(5):
-        await stage.put("c", f"new{number}")
+        await stage.put("c", f"new{number}", replay=True)
     await asyncio.gather(stage.start("a"), stage.start("b"))
     assert "rows erased since then may be back" in await refusal(stage, "j2")
 
@@ -90,7 +90,7 @@ async def test_a_rebuilt_home_gets_its_models_back_and_never_uses_a_number_again
     await named_everywhere(stage, "a")
     assert "site a was wiped or restored" in await refusal(stage, "j4")
     await eventually(lambda: not stage.services("a").jobs.sites.overview().catching_up_with)
-    await stage.put("a", "first")
+    await stage.put("a", "first", replay=True)
     await stage.operator["a"].resume(Resume(rows="reloaded"))
     manifest = await stage.commit("j4")
     assert (manifest.version, manifest.parent, manifest.solution.rows) == (4, 3, 3)

@@ -1,23 +1,24 @@
 """A site that has lost erasures or readmissions resumes only once it has repeated them."""
 
+import asyncio
 import random
 from datetime import date
 
 import pytest
 
 from farspan.errors import Conflict
-from farspan.jobs import erasure_memory
+from farspan.jobs import erasure_memory, node_keys
 from farspan.jobs.api import Resume
-from farspan.jobs.erasure_order import SEALED_BYTES, Note, lost_of, unrepeated
+from farspan.jobs.erasure_order import SEALED_BYTES, Note, lost_of, merged, unrepeated, woven
 from farspan.rows.state import Bar
 from tests.jobs.stage import on_stage
 from tests.support.site import eventually
 
-DAY, SECRET = date(2026, 1, 2), bytes(32)
+DAY = date(2026, 1, 2)
 
 
 def remembered(stage, at, of="b"):
-    heard = stage.services(at).jobs.sites._erasures._table.state.heard
+    heard = stage.services(at).jobs.erasures._table.state.heard
     return [note for notes in heard.get(of, {}).values() for note in notes]
 
 
@@ -68,7 +69,7 @@ async def test_a_readmission_must_be_repeated_in_its_place(stage):
     for _ in range(2):  # what it then sends in the wrong order must not be remembered as right
         await lose(stage)
         await rows.erase("d", ["u"])
-        await rows.erase("d", ["u", "v"])
+        await rows.erase("d", ["u", "v"], batch_id="again")
         with pytest.raises(Conflict, match=f"d: readmission back of 1 key from {DAY}.*; erasure"):
             await resume(stage)
         await rows.readmit("d", ["u"], DAY)
@@ -79,13 +80,14 @@ async def test_a_readmission_must_be_repeated_in_its_place(stage):
 
 
 @on_stage()
-async def test_a_wiped_site_can_only_count_them(stage):
+async def test_a_wiped_site_names_them_and_no_other_erasure_stands_in(stage):
     for key in "uv":
-        await stage.rows["b"].erase("d", [key])
+        await stage.rows["b"].erase("d", [key], batch_id=f"of-{key}")
     await told(stage, 2)
     await lose(stage)
-    for key, left in zip("uv", "21", strict=True):
-        with pytest.raises(Conflict, match=f"dataset d: {left}, which a wiped site can only count"):
+    for key in "uv":
+        await stage.rows["b"].erase("d", [f"not {key}"])
+        with pytest.raises(Conflict, match=f"dataset d: erasure of-{key} of 1 key"):
             await resume(stage)
         for _ in range(2):  # as a script without ids does when it is run again
             await stage.rows["b"].erase("d", [key])
@@ -93,29 +95,82 @@ async def test_a_wiped_site_can_only_count_them(stage):
 
 
 @on_stage()
-async def test_a_wiped_site_counts_them_in_any_order(stage):
+async def test_a_wiped_site_repeats_them_in_any_order(stage):
     for keys in "u", "uv", "v":
         await stage.rows["b"].erase("d", list(keys))
     await told(stage, 3)
     await lose(stage)
     for keys in "uv", "u", "v":
-        with pytest.raises(Conflict, match="which a wiped site can only count"):
+        with pytest.raises(Conflict, match="has lost erasures"):
             await resume(stage)
         await stage.rows["b"].erase("d", list(keys))
     await resume(stage)
 
 
 @on_stage()
+async def test_notes_that_no_key_opens_can_only_be_given_up(stage, monkeypatch):
+    await stage.rows["b"].erase("d", ["u"])
+    await told(stage, 1)
+    monkeypatch.setattr(node_keys, "unseal", lambda *_: asyncio.sleep(0, set()))
+    await lose(stage)
+    await stage.rows["b"].erase("d", ["another"])
+    with pytest.raises(Conflict, match="whose note no key of these nodes opens"):
+        await resume(stage)
+    assert (await resume(stage, accept_lost_erasures=True))[0].settlement.lost_erasures
+
+
+@on_stage()
 async def test_going_on_without_one_is_recorded_and_not_asked_again(stage):
-    await stage.back_up("b")
     await stage.rows["b"].erase("d", ["first"])
     await told(stage, 1)
     await lose(stage)
     await resume(stage, accept_lost_erasures=True)
     assert (await stage.commit("j")).losses[0].settlement.lost_erasures
-    await told(stage, 0)
+    await stage.back_up("b")
+    await stage.commit("later")
     await lose(stage)
     await resume(stage)
+
+
+@on_stage()
+async def test_an_erasure_between_two_losses_is_remembered(stage):
+    await stage.back_up("b")
+    await stage.commit("j")
+    await lose(stage)
+    await stage.rows["b"].erase("d", ["first"], batch_id="meanwhile")
+    await told(stage, 1)
+    await stage.lose("b")
+    await eventually(lambda: stage.table("b").recovery.owed and not stage.table("b").unasked)
+    with pytest.raises(Conflict, match="erasure meanwhile"):
+        await resume(stage)
+
+
+@pytest.mark.parametrize("backed_up", [True, False])
+@on_stage()
+async def test_a_repeated_readmission_does_not_overrule_a_newer_erasure(stage, backed_up):
+    rows = stage.rows["b"]
+
+    async def replay():
+        await rows.erase("d", ["u", "v"], batch_id="old")
+        await rows.erase("d", ["u", "v"], batch_id="nightly")  # which changed nothing
+        return await rows.readmit("d", ["u", "v"], DAY, "back")
+
+    await rows.erase("d", ["u", "v"], batch_id="old")
+    if backed_up:
+        await stage.back_up("b")
+    await replay()
+    await told(stage, 3)
+    await lose(stage)
+    await rows.erase("d", ["u"], batch_id="new")
+    repeat = await replay()
+    assert (repeat.found, repeat.overruled) == (1, 1)
+    await resume(stage)
+    assert [(await stage.put("b", key, as_of=DAY)).erased_rows for key in "uv"] == [1, 0]
+    await told(stage, 7 if backed_up else 8)
+    await lose(stage)  # the notes must now have the erasure last
+    await replay()
+    with pytest.raises(Conflict, match="d: erasure new of 1 key"):
+        await resume(stage)
 
 
 @on_stage()
@@ -124,7 +179,7 @@ async def test_a_site_that_has_forgotten_them_is_told_again_in_pages(stage, monk
     for key in "uvwxy":
         await stage.rows["b"].erase("d", [key], batch_id=f"erase-{key}")
     await stage.rows["b"].erase("d", ["u"])  # which changes nothing
-    await told(stage, 5)
+    await told(stage, 6)
     notes = remembered(stage, "a")
     assert {len(note) for note in notes} == {SEALED_BYTES} and b"erase" not in b"".join(notes)
     await stage.lose("a")
@@ -152,10 +207,26 @@ def test_once_nothing_is_missing_every_key_is_as_it_was(seed):
         past = [Bar(1, "all", "all", bytes(range(4))), *map(step, range(2, 12))]
         bars = past[: rng.randrange(1, 11)]
         gone = {bar.digest: bar for bar in past[len(bars) :]}
-        lost = lost_of([Note.of(bar).sealed(SECRET) for bar in past], bars, SECRET)
+        lost = lost_of([Note.of(bar) for bar in past], bars)
         for time_us in range(100, 1000):
             if not (missing := unrepeated(lost, bars)):
                 break
             bar = gone[missing[0].digest if rng.random() < 0.8 else rng.choice(list(gone))]
             bars.append(Bar(time_us, "new", bar.digest, bar.marks, bar.from_day, 2))
         assert not missing and outcome(bars) == outcome(past)
+
+
+def test_a_witness_that_missed_the_last_step_does_not_contradict_the_others():
+    steps = [("erase", None), ("readmit", DAY), ("erase", None)]
+    past = [Bar(1 + n, "id", digest, b"u", day, 1) for n, (digest, day) in enumerate(steps)]
+    notes = list(map(Note.of, past))
+    lost = merged([lost_of(notes[:2], []), lost_of(notes, [])])
+    again = [Bar(10 + n, "id", digest, b"u", day, 1) for n, (digest, day) in enumerate(steps)]
+    assert unrepeated(lost, again[:2]) == notes[2:]
+    assert not unrepeated(lost, again)
+
+
+def test_telling_drops_no_note_and_moves_only_those_that_are_out_of_order():
+    kept = [b"old", b"lost", b"new"]
+    assert woven(kept, b"", [b"old", b"new"]) == kept
+    assert woven(kept, b"old", [b"repeat", b"new"]) == [b"old", b"lost", b"repeat", b"new"]

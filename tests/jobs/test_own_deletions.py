@@ -106,5 +106,5 @@ async def test_a_batch_that_is_sent_again_after_a_fork_brings_no_erased_user_bac
     await eventually(lambda: disputes(stage, "a"))
     await stage.rows["a"].delete_dataset("named")
     await eventually(lambda: not stage.table("a").unasked)
-    assert (await stage.rows["a"].put("named", "monday-0", batch)).erased_rows == 1
-    assert (await stage.rows["a"].put("named", "tuesday-0", batch)).erased_rows == 1
+    assert (await stage.rows["a"].put("named", "monday-0", batch, replay=True)).erased_rows == 1
+    assert (await stage.rows["a"].put("named", "tuesday-0", batch, replay=True)).erased_rows == 1

@@ -65,7 +65,7 @@ async def test_lost_blocks_come_back_though_no_leader_lasts(stage):
 
 @on_stage()
 async def test_a_site_that_lacks_the_parent_version_copies_it_first(stage, monkeypatch):
-    monkeypatch.setattr(repair, "copy_version", lambda *_: asyncio.Event().wait())
+    monkeypatch.setattr(repair, "copy_version", lambda *_: asyncio.sleep(0))  # as if no site had it
     await stage.submit()
     await stage.wait(at="c")
     await stage.cluster["c"].restart(*stage.cluster["c"].nodes, wipe=True)

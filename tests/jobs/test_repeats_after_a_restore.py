@@ -72,7 +72,7 @@ async def test_a_loader_that_outlives_a_restore_adds_nothing_twice(stage, monkey
     with pytest.raises(Conflict):
         await load(stage, 4, op="add", load_id="clicks")
     await loss(stage)
-    await load(stage, 4, op="add", load_id="clicks")
+    await load(stage, 4, op="add", load_id="clicks", replay=True)
     await stage.operator["b"].resume(Resume(rows="reloaded"))
     version = (await stage.commit("j")).version
     assert (await stage.services("a").versions.items("m", version, 2, 3)).mean.tolist() == [4]

@@ -5,7 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct, field
 
 from farspan.specs import Name, Spec
-from farspan.transport.api import Failure
+from farspan.transport.api import Failure, Slot
 
 POLL_S = 2.0  # how long a node waits for a backup or restore to end, before it reports progress
 
@@ -29,14 +29,6 @@ class Location(Spec, frozen=True, kw_only=True):
 
     def __str__(self) -> str:
         return f"s3://{self.path}" if self.s3 else self.path
-
-
-class Slot(Struct, frozen=True):
-    """A backup's key, encrypted for the holder of one private key."""
-
-    holder: str  # for people
-    fingerprint: str  # of the public key
-    sealed: bytes
 
 
 class Backup(Struct, frozen=True, kw_only=True):

@@ -6,7 +6,6 @@ from collections import defaultdict
 from collections.abc import Mapping
 from contextlib import suppress
 
-from farspan.backup import keys
 from farspan.backup.api import BackupRequest, Progress, Report
 from farspan.backup.contents import own_data, stored_files
 from farspan.backup.manifest import (
@@ -28,7 +27,9 @@ from farspan.border.audit import FLUSH
 from farspan.concurrency import first_of, together
 from farspan.errors import BadInput, Conflict, FarspanError, NotFound, NotReady, Unavailable
 from farspan.failpoints import failpoint
+from farspan.jobs import node_keys
 from farspan.sitelog.restoring import FROZEN
+from farspan.transport import keys
 
 Untried = dict[Item, dict[str, str]]
 """The files to upload, each with the nodes that have not failed to, and their copies' names."""
@@ -58,7 +59,8 @@ class Making:
         names = await self._run(self._repository.names)
         newest = await self._run(self._newest, names)
         if names:
-            self._check_not_wiped(newest)
+            await site.services.await_check()
+            self._check_hides_none(newest)
         self._stored = await self._run(self._reusable, newest)
         if not site.table.state.secret:
             await site.table.propose(NoteBackup(secrets.token_bytes(keys.KEY_BYTES)))
@@ -100,19 +102,26 @@ class Making:
             nodes = await site.transfer.ask_all(GREET, (repository.location, probe))
         finally:
             await self._run(repository.delete, FILES, probe)
-        authorities = self._host.rpc.identity.authorities[site.name]
-        readers = {keys.public_bytes(each.public_key()): "the authority" for each in authorities}
-        return readers | {public: f"node {node}" for node, public in nodes.items()}
+        own = {public: f"node {node}" for node, public in nodes.items()}
+        return node_keys.authorities(self._host) | own
 
     def _newest(self, names: list[str]) -> Head | None:
         with suppress(BadInput, NotFound):
             return self._repository.manifest(names[-1]).head if names else None
         return None
 
-    def _check_not_wiped(self, newest: Head | None) -> None:
-        """Its nightly backup would become the one that a restore takes, and prune the others."""
-        services, secret = self._site.services, self._site.table.state.secret
-        if secret and (not newest or newest.lineage in ("", lineage_of(secret))):
+    def _check_hides_none(self, newest: Head | None) -> None:
+        """The backup of a site that has lost its past would become the one that a restore takes."""
+        services, own = self._site.services, self._site.table.state
+        services.check_not_in_doubt()
+        if own.secret and (not newest or newest.lineage in ("", lineage_of(own.secret))):
+            behind = not newest or newest.time_us != own.backed_up_us
+            if behind and services.state.history.open_loss():
+                raise Conflict(
+                    f"site {self._site.name} has gone back to before its newest backup in "
+                    f"{self._repository.location}, and a new one would hide that; restore it, or "
+                    "repeat what was lost and run `farspan site resume`, or back up elsewhere"
+                )
             return
         if services.state.history.open_loss() or not any(own_data(services.rows.store.state)):
             raise Conflict(

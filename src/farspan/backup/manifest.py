@@ -11,9 +11,10 @@ from typing import Any, Literal
 import msgspec
 from msgspec import Struct
 
-from farspan.backup import keys
-from farspan.backup.api import Backup, Slot
+from farspan.backup.api import Backup
 from farspan.errors import BadInput
+from farspan.transport import keys
+from farspan.transport.api import Slot
 
 FORMAT_VERSION = 1
 FILE_MAGIC = b"FSPNBAK1"

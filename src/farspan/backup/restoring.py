@@ -14,11 +14,12 @@ from farspan.backup.later import States
 from farspan.backup.manifest import Body, Manifest
 from farspan.backup.repository import FILES, Repository
 from farspan.backup.site import TABLE, Site
-from farspan.backup.transfer import DOWNLOAD, UNSEAL, Done, Task, get
+from farspan.backup.transfer import DOWNLOAD, Done, Task, get
 from farspan.border.segments import APPEND, Piece
 from farspan.concurrency import together
 from farspan.errors import BadInput, Conflict, NotFound, Unavailable
 from farspan.failpoints import failpoint
+from farspan.jobs import node_keys
 from farspan.jobs.restores import begin_new_history
 from farspan.placement import Placement
 from farspan.rows.commands.loads import for_restore
@@ -46,7 +47,6 @@ class Restoring:
         self._progress = progress
         self._attempt = secrets.token_hex(8)
         self._written: list[int] = []  # sizes
-        self._erasures = later.Erasures()
         self._notes: list[str] = []
 
     async def restore(self) -> Report:
@@ -114,8 +114,7 @@ class Restoring:
     async def _open(self, manifest: Manifest) -> Body:
         slots = manifest.head.slots
         if not (key := self._request.keys.get(manifest.name)):
-            answers = await self._site.transfer.ask_all(UNSEAL, slots)
-            key = next(filter(None, answers.values()), None)
+            key = min(await node_keys.unseal(self._host, slots), default=None)
         if not key:
             raise BadInput(
                 f"no key of these nodes opens {manifest.summary().describe_keys()}; pass one of "
@@ -154,7 +153,7 @@ class Restoring:
             body, wanted = await self._open(manifest), later.TABLES
             known = await self._run(self._read_tables, manifest, body, wanted)
             later.keep_spent(states, known)
-            self._erasures.take_in(states, known, name)
+            later.owe_erasures(states, known, name)
         except (BadInput, NotFound) as error:
             self._notes.append(f"the exposure and erasures of a later backup do not count: {error}")
 
@@ -171,7 +170,6 @@ class Restoring:
         entry = await restoring.skip_past(log.restoring, attempt, Entry(body.index, body.time_us))
         later.keep_spent(states, {name: log.parse(name, dump) for name, dump in log.dump().items()})
         begin_new_history(states["jobs"], services, body.time_us, entry)
-        self._erasures.require(states)
         states[TABLE].restored_us, states[TABLE].restored_from = entry.time_us, manifest.summary()
         states[TABLE].backed_up_us = manifest.head.time_us
         dumps = {name: await self._run(msgspec.msgpack.encode, s) for name, s in states.items()}

@@ -9,8 +9,7 @@ from typing import Any, NamedTuple, TypeVar, TypeVarTuple
 import numpy as np
 from msgspec import Struct
 
-from farspan.backup import keys
-from farspan.backup.api import Location, Slot
+from farspan.backup.api import Location
 from farspan.backup.manifest import KINDS, Item
 from farspan.backup.repository import FILES, Repository
 from farspan.concurrency import first_of, together, together_within
@@ -20,8 +19,8 @@ from farspan.failpoints import failpoint
 from farspan.rows.service import RowService
 from farspan.rows.storage.store import Whole
 from farspan.sitelog.host import Host
+from farspan.transport import keys
 from farspan.transport.api import Answer, Method, Request
-from farspan.transport.authority import AUTHORITY_FILE
 from farspan.versions.service import VersionService
 
 THREADS = 4  # each holds one file in memory, twice
@@ -51,7 +50,6 @@ Moved = int | str
 
 GREET: Method[tuple[Location, str], bytes] = Method("backup.greet", tuple[Location, str], bytes)
 """Checks that a node sees a file that the leader has written, and gives the node's public key."""
-UNSEAL: Method[list[Slot], bytes | None] = Method("backup.unseal", list[Slot], bytes | None)
 UPLOAD: Method[Order, list[Moved]] = Method("backup.upload", Order, list[Moved])
 DOWNLOAD: Method[Order, list[Moved]] = Method("backup.download", Order, list[Moved])
 
@@ -71,7 +69,6 @@ class Transfer:
         self._blocks = versions.blocks
         self._pool = ThreadPoolExecutor(THREADS, "backup")
         host.rpc.serve(GREET, lambda request: self.run(self._greet, *request))
-        host.rpc.serve(UNSEAL, lambda slots: host.io(self._unseal, slots))
         host.rpc.serve(UPLOAD, lambda order: self._serve(self._upload, order))
         host.rpc.serve(DOWNLOAD, self._serve_download)
 
@@ -139,15 +136,6 @@ class Transfer:
                 "a folder must be shared by all nodes, at the same path"
             ) from None
         return keys.public_bytes(keys.load_private(config.key_file).public_key())
-
-    def _unseal(self, slots: list[Slot]) -> bytes | None:
-        """With this node's key, or with the authority's if that was put beside it."""
-        own = self._host.config.key_file
-        for path in (own, own.with_name(AUTHORITY_FILE)):
-            with contextlib.suppress(BadInput):
-                if key := keys.open_slot(slots, keys.load_private(path)):
-                    return key
-        return None
 
     async def _serve_download(self, order: Order) -> list[Moved]:
         await self._host.log.sync()  # so that this node's sweepers know of the restore

@@ -108,7 +108,9 @@ def readmit(
     client = RowsClient(connect(profile))
     done = client.readmit(dataset, _keys(keys or [], keys_file), from_day, readmission_id)
     lines = [f"{dataset}: readmitted {done.found:,} of {done.keys:,} keys from {done.from_day} on"]
-    if done.found < done.keys:
+    if done.overruled:
+        lines.append(f"{done.overruled:,} stay erased, since they were erased again later")
+    if done.found + done.overruled < done.keys:
         lines.append(
             f"the others were not erased at site {client.site}, so nothing changes for them"
         )

@@ -114,7 +114,7 @@ class BackupsClient:
         )
 
     def _open_with(self, key_file: Path, place: Place, name: str | None) -> dict[str, bytes]:
-        from farspan.backup import keys
+        from farspan.transport import keys
 
         private, backups = keys.load_private(key_file), self.stored(place)
         opened = {b.name: key for b in backups if (key := keys.open_slot(b.slots, private))}

@@ -79,6 +79,7 @@ def forked_sites(site: SiteServices, dataset: str) -> list[str]:
 
 
 def check_wanted(site: SiteServices, dataset: Dataset) -> None:
+    site.check_not_in_doubt()
     for finding in _pending_deletion(site, dataset):
         raise NotReady(f"{finding.cause}. {finding.advice}")
 
@@ -161,7 +162,7 @@ def _rejections(site: SiteServices, kind: str, name: str) -> Iterator[Finding]:
         wrong = ", ".join(forked_sites(site, name)) if name in site.state.retaken else site.name
         advice = (
             f"At site {wrong}, `farspan dataset delete {name}` drops only that site's rows, and "
-            "fetches the right catalogue. Then load them again, and run "
+            "fetches the right catalogue. Then load them again with --replay, and run "
             "`farspan site resume --reloaded` there."
         )
     elif len(rejecting) == len(site.peers):

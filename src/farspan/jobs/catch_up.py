@@ -6,15 +6,16 @@ import logging
 
 from msgspec.structs import replace
 
-from farspan.concurrency import together
-from farspan.errors import Conflict, FarspanError, Forbidden
+from farspan.concurrency import together, wait_at_most
+from farspan.errors import Conflict, FarspanError, Forbidden, NotReady
 from farspan.exposure.books import Witnessed
 from farspan.failpoints import failpoint
 from farspan.jobs import repair
-from farspan.jobs.commands import Ask, CatchUp, Disown, Fetched, Recollect, Redeliver
+from farspan.jobs.commands import Ask, CatchUp, Disown, Fetched, HearWitness, Recollect, Redeliver
 from farspan.jobs.declarations import PIECE_TIMEOUT_S
 from farspan.jobs.erasure_memory import ErasureMemory
 from farspan.jobs.protocol import Directive, Inventory, VersionName
+from farspan.jobs.recovery import Standing
 from farspan.jobs.site import LONGEST_PAUSE_S, RETRY_S, SiteServices
 from farspan.jobs.state import Job
 from farspan.rows.api import Dataset
@@ -24,6 +25,7 @@ from farspan.transport.api import Method
 JOBS_A_COMMAND = 100
 NOT_YET = -1  # in place of `askings`, so that the site still counts as unasked
 
+STANDING: Method[None, Standing] = Method("jobs.standing", None, Standing)
 INVENTORY: Method[None, Inventory] = Method("jobs.inventory", None, Inventory)
 PIECE: Method[tuple[str, int], bytes] = Method("jobs.dataset_piece", tuple[Name, int], bytes)
 FINISHED: Method[set[str], list[Directive]] = Method("jobs.finished", set[Name], list[Directive])
@@ -40,6 +42,7 @@ class CatchingUp:
         self._site = site
         self._erasures = erasures
         self._copying = asyncio.Lock()  # so that only one site sends each catalogue
+        site.serve(STANDING, self._standing)
         site.serve(INVENTORY, self._inventory)
         site.serve(EXPOSURE, lambda _peer, _request: site.engine.budget.testify())
         site.serve(FINISHED, self._finished)
@@ -61,16 +64,40 @@ class CatchingUp:
 
         while True:
             await site.host.log.until(due)
+            heard = site.state.history.heard_from(peer)
             try:
                 await self._ask(peer)
                 pause_s = RETRY_S
             except FarspanError as error:
                 logger.warning("cannot catch up with site %s yet: %s", peer, error)
-                await asyncio.sleep(pause_s := min(2 * pause_s, LONGEST_PAUSE_S))
+                news = site.host.log.until(lambda: site.state.history.heard_from(peer) != heard)  # noqa: B023
+                await wait_at_most(news, pause_s := min(2 * pause_s, LONGEST_PAUSE_S))
+
+    async def _standing_of(self, peer: str) -> Standing:
+        """After a loss, the answer of a site that may yet get its own past back does not count.
+
+        Empty sites do not wait for each other, since none of them could then resume.
+        """
+        site, remembered = self._site, self._site.state.history.heard_from(peer).mark
+        standing = await site.border.call(peer, STANDING, None)
+        if site.state.history.open_loss():
+            if not standing.told.explains(remembered):
+                raise NotReady("it has yet to find that it has lost its own past")
+            if standing.empty and not site.is_empty():
+                raise NotReady("it was wiped, and has yet to be restored or to resume")
+        return standing
+
+    async def _standing(self, peer: str, _request: None) -> Standing:
+        site = self._site
+        await site.host.log.sync()
+        site.check_not_in_doubt()
+        history = site.state.history
+        return Standing(history.told_to(peer), bool(history.open_loss()), site.is_empty())
 
     async def _ask(self, peer: str) -> None:
         site, askings = self._site, self._site.state.askings
         await site.hand_over()
+        standing = await self._standing_of(peer)
         inventory = await site.border.call(peer, INVENTORY, None)
         for dataset in inventory.datasets:
             for step in (self._copy_dataset, self._align):
@@ -79,7 +106,9 @@ class CatchingUp:
                         await step(peer, dataset)
                 except (Conflict, Forbidden) as error:  # its owner's next declaration reports this
                     logger.warning("site %s has another dataset %s: %s", peer, dataset.name, error)
-        await self._erasures.recall(peer)
+        if site.state.history.losses:
+            remembers = await self._erasures.recall(peer)
+            await site.propose(HearWitness(peer, remembers, standing.recovering))
         witnessed = await site.border.call(peer, EXPOSURE, None)
         await site.engine.budget.recover(witnessed, bool(site.state.history.open_loss()))
         jobs = (site.state.open | site.state.closed).items()
@@ -187,7 +216,7 @@ class CatchingUp:
             latest={
                 model: VersionName(manifest.version, manifest.job)
                 for model in models
-                if (manifest := versions.manifest(model, versions.latest(model) or 0))
+                if (manifest := versions.manifest(model, versions.common_latest(model) or 0))
                 and manifest.model_id == models[model].id
             },
             kept={

@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from farspan.jobs.api import Account, Consent, Model, Plan, SiteChange
+from farspan.jobs.erasure_order import Lost
 from farspan.jobs.history import Remembered, Told
 from farspan.jobs.membership import View
 from farspan.jobs.old_deletions import Claim, DropDataset, KeepDrop, NoteRepeat
@@ -196,6 +197,31 @@ class Restored(Struct, tag=True):
     forgets: bool = False  # as in `CheckMark`
 
 
+class EnforceRecovery(Struct, tag=True):
+    """Apply later entries by the rules for losses that came after release 0.7.0."""
+
+    peers: list[str]
+    owed: dict[str, dict[str, Lost]]  # for a loss that such a release has left open
+
+
+class Owe(Struct, tag=True):
+    """Another site remembers erasures that this one lacks. That is a loss, if none is open."""
+
+    site: str
+    peer: str
+    peers: list[str]
+    dataset: str  # its `drop_key`
+    lost: Lost
+
+
+class HearWitness(Struct, tag=True):
+    """Another site has shown all that it remembers of this one's erasures."""
+
+    peer: str
+    remembers: bool  # if not, it was wiped since it was last told
+    recovering: bool
+
+
 class Forfeit(Struct, tag=True):
     """This site is about to drop its rows of a dataset that the others keep."""
 
@@ -211,6 +237,7 @@ class Settle(Struct, tag=True):
     last_changes_us: dict[str, int]  # by dataset
     unwitnessed: Loss | None = None  # only in earlier releases' logs: days that expired early
     once: bool = False  # a repeat, with no change of rows between, is not another loss
+    askings: int | None = None  # as in the table when the site found nothing else missing
 
 
 class GiveConsent(Struct, tag=True):
@@ -371,6 +398,9 @@ Command = (
     | HearMark
     | CheckMark
     | Restored
+    | EnforceRecovery
+    | Owe
+    | HearWitness
     | Forfeit
     | Settle
     | HoldChoices

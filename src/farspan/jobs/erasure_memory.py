@@ -1,165 +1,126 @@
 """Has the other sites remember this one's erasures and readmissions (journal/lost-erasures.md).
 
-While a site has no open loss, each other site keeps a copy of its notes. After a loss, the site
-changes nothing there until it has resumed, and it resumes only once it has repeated what it lost.
+Each keeps a sealed note of every one, for good, and the secret that opens them, which is sealed for
+this site's keys. So even a wiped site can read them.
 """
 
 import asyncio
 import logging
 import secrets
 from bisect import bisect_right
-from collections.abc import Iterator
+from contextlib import suppress
 from typing import Annotated, Any
 
 from msgspec import Meta, Struct
 
-from farspan.concurrency import Backoff, together
-from farspan.errors import FarspanError, Unavailable
-from farspan.jobs import erasure_order
-from farspan.jobs.api import Finding, iso_time
+from farspan.concurrency import Backoff, together, wait_at_most
+from farspan.errors import BadInput, FarspanError, Unavailable
+from farspan.jobs import erasure_order, lost_erasures, node_keys
+from farspan.jobs.commands import EnforceRecovery, Owe
 from farspan.jobs.erasure_order import SEALED_BYTES, Lost, Note
+from farspan.jobs.erasure_table import Change, Draw, Keep, Memory, Seal, Telling, apply
 from farspan.jobs.site import LONGEST_PAUSE_S, RETRY_S, SiteServices
 from farspan.jobs.state import drop_key
 from farspan.keystream import KEY_BYTES
-from farspan.rows.state import Bar, Ledger
-from farspan.sitelog.table import Entry
-from farspan.transport.api import Method
+from farspan.rows.state import Ledger
+from farspan.transport import keys
+from farspan.transport.api import Method, Slot
 
-KEPT = 10_000  # of each site's dataset, the newest
 NOTES_A_CALL = 1000
-NAMED = 10  # in a message
 TIMEOUT_S = 60.0
-
-Sealed = Annotated[bytes, Meta(max_length=SEALED_BYTES)]
-
-
-class Update(Struct, frozen=True, array_like=True):
-    """Notes of one dataset. They count only if `after` is the last that the other site has."""
-
-    dataset: Annotated[str, Meta(max_length=256)]  # its `drop_key`
-    after: Sealed  # empty: they take the place of all that it has
-    notes: Annotated[list[Sealed], Meta(max_length=NOTES_A_CALL)]
-
+LOOK_AT_KEY_S = 5.0  # which is renewed without a restart
 
 Heads = dict[str, bytes]
-"""The last note that a site has of each of the caller's datasets."""
+"""By `drop_key`: the note of the caller's up to which a site has all."""
+Page = list[Annotated[bytes, Meta(max_length=SEALED_BYTES)]]
 
-TELL: Method[Update | None, Heads] = Method("jobs.erasure_notes", Update | None, Heads)
-RECALL: Method[str, list[bytes]] = Method("jobs.recall_erasures", str, list[Sealed])
+
+class Recollection(Struct, frozen=True):
+    """What a site has of the caller's erasures."""
+
+    counts: dict[str, int]  # of notes, by `drop_key`
+    slots: list[Slot]
+    told_under: list[str]  # the ids of the secrets
+    wiped: bool  # it has lost a past, and no backup has brought that back
+
+
+TELL: Method[Telling, Heads] = Method("jobs.erasure_notes", Telling, Heads)
+RECALL: Method[None, Recollection] = Method("jobs.recall_erasures", None, Recollection)
+PAGE: Method[tuple[str, int], Page] = Method("jobs.erasure_page", tuple[str, int], Page)
 
 logger = logging.getLogger(__name__)
 
 
-class _State(Struct):
-    secret: bytes = b""  # drawn at the site's first start, so that every backup has it
-    heard: dict[str, dict[str, list[bytes]]] = {}  # by other site and `drop_key`, oldest first
-    # By `drop_key`, or by name for whichever dataset has that; then by who remembers it.
-    lost: dict[str, dict[str, Lost]] = {}
-    loss_us: int = 0  # when the loss was found that `lost` is of
-
-
-class _Draw(Struct, tag=True):
-    secret: bytes
-
-
-class _Hear(Struct, tag=True):
-    peer: str
-    update: Update
-
-
-class _Recall(Struct, tag=True):
-    loss_us: int
-    dataset: str
-    peer: str
-    lost: Lost
-
-
-def _apply(state: _State, command: _Draw | _Hear | _Recall, _: Entry) -> None:
-    match command:
-        case _Draw(secret):
-            state.secret = state.secret or secret
-        case _Hear(peer, Update(dataset, after, notes)):
-            heard = state.heard.setdefault(peer, {})
-            old = heard.pop(dataset, [])
-            if not after:
-                old = notes
-            elif old[-1:] == [after]:
-                old += notes
-            if old:
-                heard[dataset] = old[-KEPT:]
-        case _Recall(loss_us, dataset, peer, lost):
-            if loss_us != state.loss_us:
-                state.loss_us, state.lost = loss_us, {}
-            state.lost.setdefault(dataset, {})[peer] = lost
-
-
 class ErasureMemory:
-    """Any node says what is missing. The leader tells, and sends nothing while nothing changes."""
+    """The leader tells and recalls, and sends nothing while nothing changes."""
 
     def __init__(self, site: SiteServices) -> None:
         self._site = site
         log = site.host.log
-        self._table = log.table("erasure_notes", _State, _Draw | _Hear | _Recall, _State(), _apply)
+        self._table = log.table("erasure_notes", Memory, Change, Memory(), apply)
         log.table("erasure_days", Any, Any, None, lambda *_: None)  # of releases up to 0.4.0
+        site.rows.erasing.newer_than = lambda *asked: lost_erasures.newer_than(site, *asked)
+        node_keys.serve(site.host)
         site.serve(TELL, self._hear)
-        site.serve(RECALL, self._answer)
+        site.serve(RECALL, self._recollection)
+        site.serve(PAGE, self._page)
+        site.host.keep_running("jobs.seal_secret", self._keep_sealed)
         log.while_leader("jobs.tell_erasures", self._run)
 
-    async def recall(self, peer: str) -> None:
-        """After a loss, once this site has the other's datasets: learn what else it remembers."""
-        site = self._site
-        if not (unsettled := self._unsettled_us()):
-            return
+    async def recall(self, peer: str) -> bool:
+        """Owe what a site remembers and this one lacks. False if that site has lost its notes."""
+        site, call = self._site, self._site.border.call
         await site.host.log.until(lambda: self._table.state.secret)
-        for key, ledger in self._ledgers().items():
-            if remembered := await site.border.call(peer, RECALL, key, timeout_s=TIMEOUT_S):
-                own = list(ledger.bars), self._table.state.secret
-                lost = await site.host.compute(erasure_order.lost_of, remembered, *own)
-                await self._table.propose(_Recall(min(unsettled), key, peer, lost))
+        theirs = await call(peer, RECALL, None, timeout_s=TIMEOUT_S)
+        known = [self._table.state.secret, *await node_keys.unseal(site.host, theirs.slots)]
+        for dataset, count in theirs.counts.items():
+            notes: list[Note] = []
+            for first in range(0, count, NOTES_A_CALL):
+                page = await call(peer, PAGE, (dataset, first), timeout_s=TIMEOUT_S)
+                notes += (Note.opened(sealed, known) for sealed in page)
+            lost = lost_erasures.among(site, dataset, notes)
+            for first in range(0, len(lost.notes), NOTES_A_CALL):
+                part = Lost(lost.after_us, lost.notes[first : first + NOTES_A_CALL])
+                await site.propose(Owe(site.name, peer, site.peers, dataset, part))
+        return not theirs.wiped or self._was_told_before_the_loss(set(theirs.told_under))
 
-    def missing(self) -> Iterator[Finding]:
-        """For each dataset, what this site has yet to repeat before it may resume."""
-        site, state = self._site, self._table.state
-        if state.loss_us not in self._unsettled_us():
-            return
-        owing = {name: (name, list[Bar]()) for name in state.lost if "/" not in name}
-        for key, ledger in self._ledgers().items():
-            owing[ledger.dataset.name] = key, ledger.bars
-        for name, (key, bars) in owing.items():
-            losts = (state.lost.get(name, {}) | state.lost.get(key, {})).values()
-            notes = max((erasure_order.unrepeated(x, bars) for x in losts), key=len, default=[])
-            count = max((erasure_order.uncounted(x, bars) for x in losts), default=0)
-            if notes or count:
-                what = _listed(notes) if notes else f"{count}, which a wiped site can only count"
-                yield Finding(
-                    "site",
-                    f"dataset {name}",
-                    f"site {site.name} has lost erasures or readmissions of dataset {name}: {what}",
-                    "Send them again in that order, each with the same keys as before. One that "
-                    "you have sent too early needs another --id. If that cannot be done, "
-                    "`farspan site resume --accept-lost-erasures` lets erased users come back.",
-                )
+    def _was_told_before_the_loss(self, told_under: set[str]) -> bool:
+        """A restored site has the secret of its past, and an empty one has drawn another."""
+        if self._site.state.history.restored_us:
+            return self._secret_id() in told_under
+        return bool(told_under - {self._secret_id()} if self._site.is_empty() else told_under)
 
-    def _unsettled_us(self) -> list[int]:
-        """When each of the site's open losses was found."""
-        return [loss.found_us for loss in self._site.state.history.losses if not loss.settlement]
+    def _secret_id(self) -> str:
+        return keys.derive(self._table.state.secret, "id")[:16].hex()
 
-    def _ledgers(self) -> dict[str, Ledger]:
-        ledgers = self._site.rows.store.state.ledgers.values()
-        return {drop_key(ledger.dataset): ledger for ledger in ledgers if not ledger.apart}
+    async def _hear(self, peer: str, telling: Telling) -> Heads:
+        await self._table.propose(Keep(peer, telling))
+        return self._table.state.heads.get(peer, {})
 
-    async def _hear(self, peer: str, update: Update | None) -> Heads:
-        if update:
-            await self._table.propose(_Hear(peer, update))
-        else:
-            await self._site.host.log.sync()
-        return {key: notes[-1] for key, notes in self._table.state.heard.get(peer, {}).items()}
-
-    async def _answer(self, peer: str, dataset: str) -> list[bytes]:
+    async def _recollection(self, peer: str, _request: None) -> Recollection:
         await self._site.host.log.sync()
-        return self._table.state.heard.get(peer, {}).get(dataset, [])
+        memory, history = self._table.state, self._site.state.history
+        return Recollection(
+            {dataset: len(notes) for dataset, notes in memory.heard.get(peer, {}).items()},
+            memory.slots_of.get(peer, []),
+            memory.told_under.get(peer, []),
+            not history.restored_us and any(x.witness != x.site for x in history.losses),
+        )
+
+    async def _page(self, peer: str, request: tuple[str, int]) -> Page:
+        dataset, first = request
+        return self._table.state.heard.get(peer, {}).get(dataset, [])[first : first + NOTES_A_CALL]
 
     async def _run(self) -> None:
+        site = self._site
+        while not site.state.recovery.in_force:
+            memory, losses = self._table.state, site.state.history.losses
+            unsettled = any(x.found_us == memory.loss_us and not x.settlement for x in losses)
+            peers = site.peers if site.name in site.sites else []
+            try:
+                await site.propose(EnforceRecovery(peers, memory.lost if unsettled else {}))
+            except Unavailable:
+                await asyncio.sleep(RETRY_S)
         await together([self._keep_secret(), *map(self._keep_told, self._site.host.config.peers)])
 
     async def _keep_secret(self) -> None:
@@ -167,23 +128,42 @@ class ErasureMemory:
         while True:
             await self._site.host.log.until(lambda: not self._table.state.secret)
             try:
-                await self._table.propose(_Draw(secrets.token_bytes(KEY_BYTES)))
+                await self._table.propose(Draw(secrets.token_bytes(KEY_BYTES)))
             except Unavailable:
                 await asyncio.sleep(RETRY_S)
+
+    async def _keep_sealed(self) -> None:
+        """Every node seals the secret for its own key."""
+        log = self._site.host.log
+        while True:
+            await log.until(lambda: log.caught_up and not log.frozen and self._table.state.secret)
+            memory = self._table.state
+            with suppress(BadInput, Unavailable):
+                await self._seal(memory)
+            await wait_at_most(log.until(lambda: self._table.state is not memory), LOOK_AT_KEY_S)  # noqa: B023
+
+    async def _seal(self, memory: Memory) -> None:
+        host = self._site.host
+        own = (await host.io(keys.load_private, host.config.key_file)).public_key()
+        holders = node_keys.authorities(host) | {keys.public_bytes(own): f"node {host.config.node}"}
+        for public, holder in holders.items():
+            if keys.fingerprint(public) not in memory.slots:
+                slot = keys.slot_for(holder, public, memory.secret)
+                await self._table.propose(Seal(memory.secret, slot))
 
     async def _keep_told(self, peer: str) -> None:
         site, backoff = self._site, Backoff(RETRY_S, LONGEST_PAUSE_S)
         told: object = None
 
         def news() -> object:
-            counts = {key: self._covered(each.bars, peer) for key, each in self._ledgers().items()}
-            history = site.state.history
-            own = {key: count for key, count in counts.items() if count}, len(history.losses)
-            return any(own) and (own, history.heard_from(peer).setbacks)
+            history, ledgers = site.state.history, site.rows.store.state.ledgers.values()
+            counts = {drop_key(x.dataset): self._covered(x, peer) for x in ledgers if x.bars}
+            past = history.losses, history.open_loss() and list(site.state.unasked)
+            return counts, len(self._table.state.slots), past, history.heard_from(peer).setbacks
 
         while True:
-            await site.until(lambda: self._may_tell(peer) and (news() or None) != told)  # noqa: B023
-            telling = news() or None
+            await site.until(lambda: self._may_tell(peer) and news() != told)  # noqa: B023
+            telling = news()
             try:
                 await self._tell(peer, backoff)
             except FarspanError as error:
@@ -193,45 +173,44 @@ class ErasureMemory:
                 told, backoff = telling, Backoff(RETRY_S, LONGEST_PAUSE_S)
 
     def _may_tell(self, peer: str) -> bool:
-        """Only a site whose past the other has found whole may overrule what that remembers."""
+        """Once this site knows whether it has lost any of what the other remembers."""
         site = self._site
-        doubt = site.may_be_restored() or self._unsettled_us() or site.state.unasked
+        doubt = site.may_be_restored() or (site.state.history.losses and peer in site.state.unasked)
         checked = site.agrees(peer) and peer not in site.unchecked_by()
-        return checked and bool(self._table.state.secret) and not doubt
+        return checked and bool(self._table.state.slots) and not doubt
 
-    def _covered(self, bars: list[Bar], peer: str) -> int:
+    def _covered(self, ledger: Ledger, peer: str) -> int:
         """How many precede the mark that the other site has. So it would notice their loss."""
         mark = self._site.state.history.told_to(peer).confirmed
-        return bisect_right(bars, mark.time_us, key=lambda bar: bar.time_us)
+        return bisect_right(ledger.bars, mark.time_us, key=lambda bar: bar.time_us)
 
     async def _tell(self, peer: str, backoff: Backoff) -> None:
-        update, own = None, {}
-        for key, ledger in self._ledgers().items():
-            own[key] = ledger.bars[: self._covered(ledger.bars, peer)]
-        own = {key: erasure_order.worth_telling(bars)[-KEPT:] for key, bars in own.items()}
-        while self._may_tell(peer):
-            heads = await self._site.border.call(
-                peer, TELL, update, timeout_s=TIMEOUT_S, backoff=backoff
+        site, memory = self._site, self._table.state
+        secret_id = "" if site.state.history.open_loss() else self._secret_id()
+        ledgers = site.rows.store.state.ledgers.values()
+        own = {drop_key(ledger.dataset): self._notes_for(peer, ledger) for ledger in ledgers}
+
+        async def send(telling: Telling) -> Heads:
+            return await site.border.call(peer, TELL, telling, timeout_s=TIMEOUT_S, backoff=backoff)
+
+        heads = await send(Telling(slots=list(memory.slots.values())))
+        for dataset, notes in own.items():
+            head = Note.opened(heads[dataset], [memory.secret]) if dataset in heads else None
+            known = notes.index(head) + 1 if head in notes else 0
+            for first in range(known, len(notes), NOTES_A_CALL):
+                after = notes[first - 1].sealed(memory.secret) if first else b""
+                page = [note.sealed(memory.secret) for note in notes[first : first + NOTES_A_CALL]]
+                await send(Telling(dataset=dataset, after=after, notes=page, whole=bool(secret_id)))
+        if secret_id:
+            await send(Telling(told_under=secret_id))
+
+    def _notes_for(self, peer: str, ledger: Ledger) -> list[Note]:
+        """During a loss, only the new erasures: repeats may still be in the wrong order."""
+        site, bars = self._site, ledger.bars[: self._covered(ledger, peer)]
+        if loss := site.state.history.open_loss():
+            newer = erasure_order.newer_erasures(
+                lost_erasures.owed(site, ledger.dataset.name), bars
             )
-            updates = (self._update(k, own.get(k, []), heads.get(k, b"")) for k in own | heads)
-            if not (update := next(filter(None, updates), None)):
-                return
-
-    def _update(self, dataset: str, bars: list[Bar], head: bytes) -> Update | None:
-        secret = self._table.state.secret
-        last = Note.opened(head, secret) if head else None
-        known = next((n for n in range(len(bars), 0, -1) if Note.of(bars[n - 1]) == last), 0)
-        if known == len(bars) and (known or not head):
-            return None
-        notes = [Note.of(bar).sealed(secret) for bar in bars[known : known + NOTES_A_CALL]]
-        return Update(dataset, head if known else b"", notes)
-
-
-def _listed(notes: list[Note]) -> str:
-    def words(note: Note) -> str:
-        kind, day = ("readmission", f" from {note.from_day}") if note.from_day else ("erasure", "")
-        keys = f"{note.keys} key{'s' * (note.keys != 1)}"
-        return f"{kind} {note.id} of {keys}{day}, made at {iso_time(note.time_us)}"
-
-    more = [f"and {len(notes) - NAMED} more"] * (len(notes) > NAMED)
-    return "; ".join([*map(words, notes[:NAMED]), *more])
+            since_us = site.state.history.restored_us or loss.found_us
+            return [Note.of(bar) for bar in newer if bar.marks and bar.time_us > since_us]
+        return erasure_order.notes_of(bars)

@@ -82,6 +82,11 @@ class History(Struct):
         self.restored_us = time_us
         return True
 
+    def reopen(self, site: str, witness: str, since_us: int, time_us: int) -> None:
+        """A settled loss has turned out to be greater."""
+        since_us = self._date(since_us)
+        self.losses += (Loss(site=site, witness=witness, since_us=since_us, found_us=time_us),)
+
     def forfeit(self, site: str, dataset: str, time_us: int) -> None:
         if all(x.settlement or x.since_us or x.dataset != dataset for x in self.losses):
             loss = Loss(site=site, witness=site, since_us=0, found_us=time_us, dataset=dataset)

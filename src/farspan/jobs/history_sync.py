@@ -57,6 +57,7 @@ class HistorySync:
         await together(map(persist, self._site.peers))
 
     async def _run(self) -> None:
+        await self._site.host.log.until(lambda: self._site.state.recovery.in_force)
         try:
             await together(map(self._keep_told, self._site.host.config.peers))
         finally:

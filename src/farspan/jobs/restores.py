@@ -62,6 +62,7 @@ def begin_new_history(restored: Jobs, site: SiteServices, backup_us: int, entry:
         if not (loss.settlement or loss.dataset or loss.since_us or loss.found_us in known)
     ]
     history.losses = (*earlier, *(wipes or [new]))
+    restored.recovery.in_force = True
 
 
 async def declare_in_place(site: SiteServices) -> None:
@@ -198,13 +199,10 @@ class Restores:
     def _check_latest(self, model: str) -> None:
         """Raise NotReady while readers may have had a later version from this site."""
         site, state = self._site, self._site.state
-        if self.in_doubt:
-            raise Unavailable(f"node {site.host.config.node} has yet to check its copied folder")
-        wanted = state.wanted.get(model)
-        unheard = site.peers and set(site.peers) <= set(state.unasked)
-        if state.history.open_loss() and (
-            unheard or (wanted and site.versions.lacks(model, wanted.number))
-        ):
+        site.check_not_in_doubt()
+        unsure = set(site.peers) <= {*state.unasked, *state.recovery.recovering}
+        unheard = unsure and (state.unasked or site.is_empty()) and state.history.open_loss()
+        if unheard or (state.history.losses and site.lacking(model)):
             raise NotReady(
                 f"site {site.name} was restored, and has yet to get the latest version of model "
                 f"{model} from another site; versions can still be opened by number"

@@ -22,10 +22,12 @@ from farspan.jobs.protocol import Capacity, Link
 from farspan.jobs.state import Closing, Delivery, Jobs, topic
 from farspan.jobs.transitions import apply
 from farspan.kernels.dots import REGISTER_BYTES
+from farspan.rows.commands.loads import for_restore
 from farspan.rows.service import RowService
 from farspan.runtime.order import Order, Progress
 from farspan.sitelog.api import Hardware
 from farspan.sitelog.host import Host
+from farspan.sitelog.table import Entry
 from farspan.specs import Cut, Solution
 from farspan.transport.api import Answer, Method, Request
 from farspan.versions.api import StagedBlock
@@ -73,7 +75,7 @@ class SiteServices:
         self.border = border
         self.engine = engine
         self.name = host.config.site
-        self._table = host.log.table("jobs", Jobs, Command, Jobs(), apply)
+        self._table = host.log.table("jobs", Jobs, Command, Jobs(), self._apply)
         rows.catalogues.before_declaring = self.settle
         self._started: tuple[int, float] | None = None
         host.keep_running("jobs.note_start", self._note_start)
@@ -84,6 +86,16 @@ class SiteServices:
         self.copying: defaultdict[tuple[str, int], Copying] = defaultdict(Copying)
         self.changed = Wakeup()
         """Fired on the leader for each change of its log, or of what it keeps in memory."""
+
+    def _apply(self, state: Jobs, command: Command, entry: Entry) -> None:
+        """The entry that opens or settles a loss also stops or admits ordinary loads."""
+        apply(state, command, entry)
+        if state.recovery.in_force:
+            rows = self.rows.store.state
+            if not state.history.open_loss():
+                rows.replaying = False
+            elif not rows.replaying or state.history.restored_us == entry.time_us:
+                for_restore(rows)
 
     async def _note_start(self) -> None:
         await self.host.log.until(lambda: self.host.log.caught_up)
@@ -111,12 +123,32 @@ class SiteServices:
         return [peer for peer in peers if history.told_to(peer).confirmed.time_us <= since_us]
 
     async def settle(self) -> None:
-        """Before a declaration or deletion: catch up, and raise NotReady if a loss needs that."""
+        """Before a declaration or deletion: catch up. An heir must, as must a site with a loss."""
         await self.await_check()
         await wait_at_most(self.host.log.until(lambda: not self.state.unasked), SETTLING_S)
         history = self.state.history  # a site that is cut off must be able to go on loading
-        if history.open_loss() and any(map(history.has_checked, self.peers)):
+        behind = history.open_loss() and any(map(history.has_checked, self.peers))
+        if behind or self.state.inheriting:
             self.state.check_caught_up()
+
+    def check_not_in_doubt(self) -> None:
+        """Raise Unavailable until this node knows whether the site has gone back in time."""
+        if self.may_be_restored():
+            raise Unavailable(f"node {self.host.config.node} has yet to check its copied folder")
+
+    def is_empty(self) -> bool:
+        """Whether it was wiped, and has since been neither restored, loaded again nor resumed."""
+        history, ledgers = self.state.history, self.rows.store.state.ledgers.values()
+        filled = history.restored_us or any(ledger.receipts for ledger in ledgers)
+        return bool(history.open_loss() and not filled)
+
+    def lacking(self, model: str) -> int | None:
+        """The version that readers should get as the latest, while this site has yet to copy it."""
+        wanted, chosen = self.state.wanted.get(model), self.versions.awaited().get(model)
+        recovering = self.state.history.open_loss()
+        if wanted and self.versions.lacks(model, wanted.number):
+            return wanted.number if recovering or wanted.job not in self.state.open else None
+        return chosen.to if chosen and recovering else None
 
     @property
     def state(self) -> Jobs:

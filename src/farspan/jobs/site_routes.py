@@ -7,10 +7,10 @@ from msgspec.structs import replace
 
 from farspan.concurrency import wait_at_most
 from farspan.errors import BadInput, Conflict, NotReady
+from farspan.jobs import lost_erasures
 from farspan.jobs.agreement import disputes
 from farspan.jobs.api import Consent, Resume, SiteChange, Sites
 from farspan.jobs.commands import Forfeit, GiveConsent, Settle, WithdrawConsent
-from farspan.jobs.erasure_memory import ErasureMemory
 from farspan.jobs.membership_sync import SHOW
 from farspan.jobs.site import SiteServices
 from farspan.rows import expiry
@@ -24,9 +24,8 @@ CATCH_UP_WAIT_S = 10.0
 class SiteRoutes:
     """Any node answers them."""
 
-    def __init__(self, site: SiteServices, erasures: ErasureMemory) -> None:
+    def __init__(self, site: SiteServices) -> None:
         self._site = site
-        self._erasures = erasures
         route = site.host.api.route
         route("GET", "/v1/sites", "submitter", self._list_sites)
         route("POST", "/v1/sites/consent", "admin", self._consent)
@@ -47,7 +46,7 @@ class SiteRoutes:
             catching_up_with=site.state.unasked,
             told_until_us={peer: history.told_to(peer).confirmed.time_us for peer in site.peers},
             disputes=list(disputes(site)),
-            lost_erasures=list(self._erasures.missing()),
+            lost_erasures=list(lost_erasures.missing(site)),
         )
 
     def losses(self) -> list[Loss]:
@@ -68,6 +67,8 @@ class SiteRoutes:
                 f"this node's configuration lacks site {', '.join(unknown)}; add its nodes and its "
                 "trust file, and run `farspan site restart` first"
             )
+        if change.action == "retire":
+            await self._check_versions_are_spared(change.sites)
         await site.propose(GiveConsent(site.name, configured, Consent(change, who(request)), True))
         return json_response(self.overview())
 
@@ -105,22 +106,53 @@ class SiteRoutes:
     async def _resume(self, request: web.Request) -> web.Response:
         site, resume = self._site, await read_json(request, Resume)
         await site.host.log.sync()
-        await wait_at_most(site.host.log.until(lambda: not site.state.unasked), CATCH_UP_WAIT_S)
+        await site.host.log.until(lambda: site.state.recovery.in_force)
+        caught_up = site.host.log.until(lambda: not (site.state.unasked or self._uncopied()))
+        await wait_at_most(caught_up, CATCH_UP_WAIT_S)
         last_changes_us = {d.name: site.rows.last_change_us(d.name) for d in site.rows.datasets()}
         site.state.check_caught_up()
-        missing = list(self._erasures.missing())
+        missing, askings = list(lost_erasures.missing(site)), site.state.askings
         if missing and not resume.accept_lost_erasures:
             raise Conflict(f"{'; '.join(each.cause for each in missing)}. {missing[0].advice}")
+        if uncopied := self._uncopied():
+            raise NotReady(
+                f"site {site.name} is still copying {uncopied} from another site; run this again "
+                "once `farspan version wait` returns"
+            )
         settlement = Settlement(resume.rows, who(request), resume.note, lost_erasures=bool(missing))
         first_days = await self._expired_early(resume)
         if first_days:  # in this order, a repeat finds the loss open, or the days revived
             await site.propose(Forfeit(site.name, refuses=False))
         for dataset, first_day in first_days.items():
             await site.rows.store.table.propose(Revive(dataset, first_day - timedelta(1)))
-        await site.propose(Settle(settlement, last_changes_us))
-        if site.rows.store.state.replaying:
-            await site.rows.set_replaying(False)
+        await site.propose(Settle(settlement, last_changes_us, askings=askings))
         return json_response(site.state.history.losses)
+
+    def _uncopied(self) -> str:
+        """The latest versions that a site with a loss lacks, in words."""
+        site = self._site
+        models = site.state.models if site.state.history.open_loss() else ()
+        return ", ".join(f"version {n} of model {m}" for m in models if (n := site.lacking(m)))
+
+    async def _check_versions_are_spared(self, leaving: tuple[str, ...]) -> None:
+        """A site that can still be copied from must not take the last copy of a version along."""
+        site = self._site
+
+        def only_there() -> list[str]:
+            return [
+                f"version {version.number} of model {model}"
+                for model, offers in site.state.offered.items()
+                for version in site.state.kept_once(model)
+                if any(version in offers.get(peer, ()) for peer in leaving)
+                and not site.versions.published(model, version.number)
+            ]
+
+        members = [peer for peer in leaving if peer in site.peers]
+        if only_there() and await site.ask_leader(SHOW, members) != members and only_there():
+            raise NotReady(
+                f"site {site.name} is still copying {only_there()[0]}, which no other remaining "
+                "site has; run this again once `farspan version list` shows it"
+            )
 
     async def _expired_early(self, resume: Resume) -> dict[str, date]:
         """By dataset, the first day of a window that has lost days to a leap of the clocks."""

@@ -16,6 +16,7 @@ from farspan.jobs.protocol import (
     Submission,
     VersionName,
 )
+from farspan.jobs.recovery import Recovery
 from farspan.rows.api import Dataset
 from farspan.steady import Instant
 from farspan.versions.api import Choice
@@ -93,6 +94,7 @@ class Jobs(Struct):
     open: dict[str, Job] = field(default_factory=dict)
     closed: dict[str, Job] = field(default_factory=dict)  # oldest first
     history: History = field(default_factory=History)
+    recovery: Recovery = field(default_factory=Recovery)
     membership: Membership = field(default_factory=Membership)
     first_versions: dict[str, int] = field(default_factory=dict)  # of deleted models without ids
     deleted_ids: dict[str, tuple[str, ...]] = field(default_factory=dict)  # by name, oldest first
@@ -106,8 +108,9 @@ class Jobs(Struct):
     heard_us: dict[str, int] = field(default_factory=dict)  # when each site last showed its view
     askings: int = 0  # how often `unasked` was filled
     unasked: list[str] = field(default_factory=list)  # sites that may know more than this one
+    inheriting: bool = False  # it is an heir, and some of those may have more of what it inherits
     wanted: dict[str, VersionName] = field(default_factory=dict)  # by model, to copy from them
-    # After a loss, by model and other site: the versions that it keeps.
+    # By model and other site: the versions that it kept when it was last asked.
     offered: dict[str, dict[str, list[VersionName]]] = field(default_factory=dict)
     held_choices: dict[str, dict[str, Choice]] = field(default_factory=dict)  # by site and model
 
@@ -168,7 +171,8 @@ class Jobs(Struct):
 
     def kept_once(self, model: str) -> list[VersionName]:
         """The versions that only one other site has offered, newest first."""
-        counts = Counter(each for kept in self.offered.get(model, {}).values() for each in kept)
+        offers, retired = self.offered.get(model, {}).items(), self.membership.retired()
+        counts = Counter(each for peer, kept in offers if peer not in retired for each in kept)
         return sorted((each for each, count in counts.items() if count == 1), reverse=True)
 
     def undecided(self, home: str | None = None) -> list[Job]:
@@ -196,7 +200,8 @@ class Jobs(Struct):
         if self.unasked:
             raise NotReady(
                 f"this site has yet to learn the datasets, models and version numbers that site "
-                f"{', '.join(self.unasked)} knows; `farspan status` shows its links"
+                f"{', '.join(self.unasked)} knows; that site must be reachable, and if it was "
+                "wiped, be restored or resume first. See `farspan status`"
             )
 
     def may_start(self, home: str) -> bool:

@@ -21,6 +21,7 @@ from farspan.jobs.commands import (
     Delete,
     Delivered,
     Disown,
+    EnforceRecovery,
     Fetched,
     FixPlan,
     Follow,
@@ -29,12 +30,14 @@ from farspan.jobs.commands import (
     Grant,
     HearMark,
     HearView,
+    HearWitness,
     HoldChoices,
     KeepBlocks,
     Measured,
     NoteClosed,
     Obey,
     OfferMark,
+    Owe,
     Promise,
     Reclaim,
     Recollect,
@@ -116,7 +119,19 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
         case OfferMark(peer, site_us):
             state.history.offer(peer, entry.time_us, site_us)
         case HearMark(peer, told, losses):
+            setbacks = state.history.heard_from(peer).setbacks
             state.history.hear(peer, told, losses)
+            if setbacks != state.history.heard_from(peer).setbacks:
+                _ask_again(state, peer)
+        case EnforceRecovery(peers, owed):
+            if not state.recovery.in_force:
+                state.recovery.in_force, state.recovery.owed = True, owed
+                if state.history.open_loss() or state.membership.changes:
+                    state.ask(peers)
+        case Owe():
+            _owe(state, command, entry)
+        case HearWitness(peer, remembers, recovering):
+            state.recovery.hear(peer, remembers or not state.history.open_loss(), recovering)
         case CheckMark(site, peer, remembered, peers, backup_us, forgets):
             if state.history.check(site, peer, remembered, entry.time_us):
                 _follow_loss(state, peers, backup_us, forgets, entry)
@@ -129,18 +144,23 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             state.history.forfeit(site, deleted, entry.time_us)
             if refuses:
                 _refuse_after_loss(state, 0)
-        case Settle(settlement, last_changes_us, unwitnessed, once):
+        case Settle(settlement, last_changes_us, unwitnessed, once, askings):
             state.check_caught_up()
+            if askings not in (None, state.askings):
+                raise NotReady("this site has just learnt more of its past; try again")
+            state.recovery.settle()
             if unwitnessed and not (once and _is_recorded(state, unwitnessed, last_changes_us)):
                 state.history.losses += (replace(unwitnessed, found_us=entry.time_us),)
             state.history.settle(replace(settlement, time_us=entry.time_us), last_changes_us)
         case CatchUp(peer, inventory, askings, site, follows):
             model_rules.catch_up(state, inventory, site, follows)
-            for each in inventory.models if state.history.open_loss() else ():
+            spares = state.recovery.in_force or state.history.open_loss()
+            for each in inventory.models if spares else ():
                 if state.shares(name := each.spec.name, each.id) and name in inventory.kept:
                     state.offered.setdefault(name, {})[peer] = inventory.kept[name]
             if askings in (None, state.askings):
                 state.unasked = [other for other in state.unasked if other != peer]
+                state.inheriting &= bool(state.unasked)
             for job in state.undecided():
                 if job.presumed and state.is_homeless(job) and not state.unasked:
                     job.outcome, job.account = job.presumed, Account(0.0, {})
@@ -178,6 +198,23 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             _advance(job, command)
 
 
+def _ask_again(state: Jobs, peer: str) -> None:
+    """A site that was restored may have got back what this one has lost."""
+    if state.recovery.in_force and state.history.losses:
+        state.ask(sorted({*state.unasked, peer}))
+
+
+def _owe(state: Jobs, command: Owe, entry: Entry) -> None:
+    settled = set(state.recovery.settled)
+    if notes := [note for note in command.lost.notes if note not in settled]:
+        state.recovery.owe(command.dataset, command.peer, replace(command.lost, notes=notes))
+        if not state.history.open_loss():
+            since_us = min(note.time_us for note in notes)
+            state.history.reopen(command.site, command.peer, since_us, entry.time_us)
+            state.ask(command.peers)
+            _refuse_after_loss(state, 0)
+
+
 def _follow_loss(
     state: Jobs, peers: list[str], backup_us: int, forgets: bool, entry: Entry
 ) -> None:
@@ -185,6 +222,7 @@ def _follow_loss(
     state.deliveries.clear()
     state.retaken.clear()
     state.offered.clear()
+    state.recovery.witnesses.clear()
     for job in state.open.values():
         job.forgotten = True
     closing_rules.follow_loss(state, entry.time_us)
@@ -218,6 +256,7 @@ def _change_sites(state: Jobs, command: GiveConsent | HearView, entry: Entry) ->
     doubted = command.doubted if isinstance(command, HearView) else ()
     membership.make_agreed_changes(site, configured, doubted, command.patient)
     if new := membership.changes[made:]:
+        state.inheriting |= any(agreed.change.heir == site for agreed in new)
         _follow_change(state, site, membership.members(configured), new[-1], command.patient)
 
 

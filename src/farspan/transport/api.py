@@ -50,3 +50,11 @@ class Failure(Struct, frozen=True):
 
     def rebuild(self) -> FarspanError:
         return error_named(self.error, self.message)
+
+
+class Slot(Struct, frozen=True):
+    """A secret, such as a backup's key, encrypted for the holder of one private key."""
+
+    holder: str  # for people
+    fingerprint: str  # of the public key
+    sealed: bytes

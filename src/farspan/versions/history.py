@@ -175,7 +175,10 @@ class History(Struct):
 
     def _due(self) -> int | None:
         """The version that should be the latest."""
-        verdicts, choice = self.verdicts(), self.followed
+        return self.due_by(self.followed)
+
+    def due_by(self, choice: Choice | None) -> int | None:
+        verdicts = self.verdicts()
         through = choice.through if choice else -1
         later = [n for n, held in self.versions.items() if held.published and n > through]
         fit = (number for number in later if not verdicts[number])

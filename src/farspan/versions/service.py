@@ -149,6 +149,11 @@ class VersionService:
         history = self._table.state.models.get(model)
         return history.latest if history and not history.held_back(history.latest or 0) else None
 
+    def common_latest(self, model: str) -> int | None:
+        """`latest`, as it would be without this site's choices for its own readers."""
+        history = self._table.state.models.get(model)
+        return history.due_by(history.choice) if history else None
+
     def unserved(self, model: str, number: int) -> list[str]:
         """Why this site's readers did not get a committed version, or now get older rows."""
         history = self._table.state.models.get(model)

@@ -91,6 +91,8 @@ class Readmit(Change):
     from_day: date
     keys: Keys
     bars_seen: int  # `keys.marks` has just those that these have erased
+    # If it repeats a lost one: the newer erasures, with those of its keys that they keep out.
+    overruling: tuple[Bar, ...] = ()
 
     def apply(self, state: State, entry: Entry) -> Readmission | None:
         """None if an erasure has come between."""
@@ -107,7 +109,10 @@ class Readmit(Change):
             now_us = ledger.stamp(entry.time_us)
             bar = Bar(now_us, self.id, keys.digest, keys.marks, self.from_day, keys.count)
             ledger.bars.append(bar)
+            for newer in self.overruling:  # so that the order of the bars is that of the requests
+                ledger.bars.append(replace(newer, time_us=ledger.stamp(entry.time_us)))
             for load, numbers in keys.near(ledger):
                 state.unstage(load, numbers)  # a later `from_day` than before can also bar keys
         found = len(bar.marks) // MARK_BYTES
-        return Readmission(self.id, self.from_day, bar.keys, found, bar.time_us)
+        overruled = sum(len(newer.marks) for newer in self.overruling) // MARK_BYTES
+        return Readmission(self.id, self.from_day, bar.keys, found, bar.time_us, overruled)

@@ -2,11 +2,13 @@
 
 import asyncio
 from bisect import bisect_left
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from copy import copy
 from datetime import date
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from farspan.concurrency import together
@@ -35,6 +37,8 @@ COUNT_ATTEMPTS = 4  # each after compaction has replaced a file under it
 FEW_SLOTS = 32  # in a part, for which a page of each file is less to read than all between them
 
 Hashes = NDArray[np.uint64]  # distinct and ascending
+NewerThan = Callable[[str, str, list[Bar]], Awaitable[list[Bar]]]
+"""Given a dataset, a readmission's digest and the bars: the erasures that it must not overrule."""
 
 
 class Erasing:
@@ -44,6 +48,7 @@ class Erasing:
         self._shards = shards
         self._intake = intake
         self._batches = batches
+        self.newer_than: NewerThan = lambda *_: asyncio.sleep(0, [])
 
     async def erase(
         self, dataset: Dataset, batch_id: str, batch: Batch, within_s: float
@@ -60,7 +65,8 @@ class Erasing:
         for _ in range(ATTEMPTS):
             archives_seen = await archives.bring_back(store, name, [batch_id])
             ledger = store.state.ledger(name)
-            bars = [] if ledger.erased else list(ledger.bars)  # an upgrade may yet readmit some
+            unsure = ledger.erased or store.state.replaying  # either may yet readmit some
+            bars = [] if unsure else list(ledger.bars)
             keys = await self._host.io(_keys, hashes, bars, None)
             searched_index, holding = await self._staged_with(name, keys, hashes)
             erase = Erase(
@@ -89,8 +95,10 @@ class Erasing:
         for _ in range(ATTEMPTS):
             bars = list(store.state.ledger(dataset.name).bars)
             keys = await self._host.io(_keys, hashes, bars, from_day)
+            newer = await self.newer_than(dataset.name, keys.digest, bars)
+            keys, overruling = await self._host.io(_overruled, keys, bars, newer)
             named = dataset.name, dataset.generation, readmission_id
-            readmit = Readmit(*named, from_day, keys, len(bars))
+            readmit = Readmit(*named, from_day, keys, len(bars), tuple(overruling))
             done: Readmission | None = await store.table.propose(readmit, Readmission | None)
             if done:
                 return done
@@ -176,3 +184,14 @@ def _keys(hashes: Hashes, bars: list[Bar], from_day: date | None) -> Keys:
     digest = erasures.digest_of(np.unique(marks), from_day)
     buckets = Keys.listed(segment.buckets_of(hashes[new]))
     return Keys(len(hashes), digest, erasures.packed(np.unique(marks[new])), buckets)
+
+
+def _overruled(keys: Keys, bars: list[Bar], newer: list[Bar]) -> tuple[Keys, list[Bar]]:
+    """Move to each newer erasure those of a readmission's keys that it still keeps out."""
+    marks, overruling = erasures.unpacked([keys.marks]), []
+    for bar in newer:
+        shared = np.intersect1d(marks, erasures.unpacked([bar.marks]))
+        if len(shared := shared[erasures.barred(shared, bars, date.max)]):
+            overruling.append(replace(bar, marks=erasures.packed(shared)))
+            marks = np.setdiff1d(marks, shared)
+    return replace(keys, marks=erasures.packed(marks)), overruling

@@ -1,13 +1,13 @@
-"""The encryption of backups. Making one needs only public keys.
+"""Encrypts what a site keeps elsewhere, so that its keys alone can open it after a disaster.
 
-A manifest has a fresh key, which HPKE (RFC 9180) seals for the site's authority and each node.
-It holds the secret from which each file's name and key derive.
+HPKE (RFC 9180) seals a secret for the site's authority and each node. That needs only public keys.
 """
 
 import hashlib
 import hmac
 import os
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -16,8 +16,9 @@ from cryptography.hazmat.primitives import hpke, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from farspan.backup.api import Slot
 from farspan.errors import BadInput
+from farspan.transport.api import Slot
+from farspan.transport.authority import AUTHORITY_FILE
 
 KEY_BYTES, NONCE_BYTES, TAG_BYTES = 32, 12, 16
 
@@ -52,14 +53,24 @@ def load_private(path: Path) -> PrivateKey:
 
 def slot_for(holder: str, public: bytes, key: bytes) -> Slot:
     recipient = ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), public)
-    return Slot(holder, _fingerprint(public), _SUITE.encrypt(key, recipient, info=_INFO))
+    return Slot(holder, fingerprint(public), _SUITE.encrypt(key, recipient, info=_INFO))
 
 
 def open_slot(slots: Iterable[Slot], private: PrivateKey) -> bytes | None:
-    """The backup's key, if it was sealed for this private key."""
-    own = _fingerprint(public_bytes(private.public_key()))
+    """The secret, if it was sealed for this private key."""
+    own = fingerprint(public_bytes(private.public_key()))
     slot = next((slot for slot in slots if slot.fingerprint == own), None)
     return _SUITE.decrypt(slot.sealed, private, info=_INFO) if slot else None
+
+
+def open_with_node_keys(slots: list[Slot], key_file: Path) -> list[bytes]:
+    """The secrets that a node's key opens, or the authority's if that was put beside it."""
+    found: list[bytes | None] = []
+    for path in (key_file, key_file.with_name(AUTHORITY_FILE)):
+        with suppress(BadInput):
+            private = load_private(path)
+            found += (open_slot([slot], private) for slot in slots)
+    return list(filter(None, found))
 
 
 def derive(secret: bytes, *words: str) -> bytes:
@@ -84,5 +95,5 @@ def decrypt(key: bytes, sealed: Any, bound: bytes) -> bytes:
         raise Damaged from None
 
 
-def _fingerprint(public: bytes) -> str:
+def fingerprint(public: bytes) -> str:
     return hashlib.sha256(public).hexdigest()[:32]

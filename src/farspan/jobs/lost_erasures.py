@@ -1,0 +1,121 @@
+"""What a site that has lost its past must repeat, or give up, before it resumes."""
+
+from collections.abc import Iterator
+
+from farspan.concurrency import wait_at_most
+from farspan.jobs import erasure_order
+from farspan.jobs.api import Finding, iso_time
+from farspan.jobs.erasure_order import Lost, Note
+from farspan.jobs.site import SETTLING_S, SiteServices
+from farspan.jobs.state import drop_key
+from farspan.rows.state import Bar, Deletion, State
+
+NAMED = 10  # in a message
+_ACCEPTING = "`farspan site resume --accept-lost-erasures` lets erased users come back."
+
+
+def name_of(dataset: str) -> str:
+    """Erasures go by the name in a `drop_key`, since a dataset may come back with another id."""
+    return dataset.partition("/")[0]
+
+
+def bars_of(rows: State, name: str) -> list[Bar]:
+    holder = rows.ledgers.get(name) or rows.remains.get(name)
+    return holder.bars if holder else []
+
+
+def is_gone(rows: State, dataset: str, deletion: Deletion) -> bool:
+    """Whether the dataset of this `drop_key` was deleted, and is not back among these rows."""
+    name, _, own = dataset.partition("/")
+    if name in rows.ledgers and drop_key(rows.ledgers[name].dataset) == dataset:
+        return False
+    return own in deletion.ids or own in map(str, range(deletion.first_generation))
+
+
+def owed(site: SiteServices, name: str) -> Lost:
+    """All that the witnesses know to be lost of the datasets of a name, but for deleted ones."""
+    known = site.state.recovery.owed.items()
+    own = (each for key, each in known if name_of(key) == name and not _is_deleted(site, key))
+    return erasure_order.merged(lost for sources in own for lost in sources.values())
+
+
+def among(site: SiteServices, dataset: str, notes: list[Note]) -> Lost:
+    """Those that the site owes. Once it has resumed, only a missing erasure stops it again."""
+    rows, name = site.rows.store.state, name_of(dataset)
+    bars = bars_of(rows, name)
+    lost = erasure_order.lost_of(notes, bars, site.state.recovery.settled)
+    if site.state.history.open_loss():
+        return lost
+    if name in rows.ledgers and not _is_deleted(site, dataset):
+        missed = erasure_order.unrepeated(lost, bars)
+        if any(note.readable and not note.from_day for note in missed):
+            return lost
+    return Lost(0, [])
+
+
+def _is_deleted(site: SiteServices, dataset: str) -> bool:
+    rows, name, views = site.rows.store.state, name_of(dataset), site.state.membership.heard
+    deletions = [rows.deletion(name), *(views[p].deletion(name) for p in site.peers if p in views)]
+    return any(is_gone(rows, dataset, deletion) for deletion in deletions)
+
+
+async def newer_than(site: SiteServices, name: str, digest: str, bars: list[Bar]) -> list[Bar]:
+    """If the readmission of this digest repeats a lost one: the erasures that came after that."""
+    if not (loss := site.state.history.open_loss()):
+        return []
+    since_us = site.state.history.restored_us or loss.found_us
+    if any(bar.time_us > since_us and not bar.from_day for bar in bars):
+        await wait_at_most(site.host.log.until(lambda: not site.state.unasked), SETTLING_S)
+        if not _has(owed(site, name), digest):
+            site.state.check_caught_up()
+    lost = owed(site, name)
+    return erasure_order.newer_erasures(lost, bars) if _has(lost, digest) else []
+
+
+def _has(lost: Lost, digest: str) -> bool:
+    return any(digest.startswith(note.digest) for note in lost.notes)
+
+
+def missing(site: SiteServices) -> Iterator[Finding]:
+    """All that keeps the site from knowing that no erased user is back."""
+    for name in sorted(set(map(name_of, site.state.recovery.owed))):
+        bars = bars_of(site.rows.store.state, name)
+        if notes := erasure_order.unrepeated(owed(site, name), bars):
+            yield Finding(
+                "site",
+                f"dataset {name}",
+                f"site {site.name} has lost erasures or readmissions of dataset {name}: "
+                + _listed(notes),
+                "Send them again in that order, each with the same keys and --id as before. One "
+                "that you have sent too early needs another --id. If that cannot be done, "
+                + _ACCEPTING,
+            )
+    for witness, fate in _lost_witnesses(site):
+        yield Finding(
+            "site",
+            witness,
+            f"site {witness} was {fate} before it could say which erasures {site.name} has lost",
+            f"Repeat all that your own records show. For any others, {_ACCEPTING}",
+        )
+
+
+def _lost_witnesses(site: SiteServices) -> Iterator[tuple[str, str]]:
+    state, witnesses = site.state, site.state.recovery.witnesses
+    yield from ((peer, "wiped") for peer, remembers in witnesses.items() if not remembers)
+    unsettled = [x.found_us for x in state.history.losses if not (x.settlement or x.dataset)]
+    for agreed in state.membership.changes if unsettled else ():
+        own = (each.time_us for each in agreed.consents if each.by.endswith(f"@{site.name}"))
+        if agreed.change.action == "retire" and max(own, default=0) >= min(unsettled):
+            yield from ((peer, "retired") for peer in agreed.change.sites if peer not in witnesses)
+
+
+def _listed(notes: list[Note]) -> str:
+    def words(note: Note) -> str:
+        if not note.readable:
+            return "one whose note no key of these nodes opens"
+        kind, day = ("readmission", f" from {note.from_day}") if note.from_day else ("erasure", "")
+        keys = f"{note.keys} key{'s' * (note.keys != 1)}"
+        return f"{kind} {note.id} of {keys}{day}, made at {iso_time(note.time_us)}"
+
+    more = [f"and {len(notes) - NAMED} more"] * (len(notes) > NAMED)
+    return "; ".join([*map(words, notes[:NAMED]), *more])

@@ -1,0 +1,105 @@
+"""A change of the sites leaves no version at one site, and loses no item and no erasure."""
+
+import pytest
+
+from farspan.errors import Conflict, NotReady
+from farspan.jobs import site as site_services
+from farspan.jobs.api import SiteChange
+from tests.backup.staged import backups, resume, wipe
+from tests.backup.test_recovery import hold_copies, lose_all
+from tests.jobs.stage import COLUMNS, SITES, on_stage
+from tests.jobs.test_lost_erasures import remembered
+from tests.jobs.test_pasts import ADD_C, configure, declare
+from tests.jobs.test_site_changes import retire
+from tests.support.site import eventually
+
+
+async def found_without_c(stage, monkeypatch):
+    await configure(stage, monkeypatch, a="ab", b="ab", c="c")
+    await lose_all(stage)
+    await declare(stage, "a")
+    await stage.put("a", "first")
+
+
+async def add_c(stage, monkeypatch):
+    await configure(stage, monkeypatch, **dict.fromkeys(SITES, SITES))
+    for site in "ab":
+        await stage.operator[site].consent(ADD_C)
+    await stage.operator["a"].wait_changed(ADD_C, 60)
+    await eventually(lambda: "m" in stage.table("c").models and not stage.table("c").unasked)
+
+
+def kept(stage, site):
+    return sorted(each.version for each in stage.services(site).versions.kept("m"))
+
+
+@on_stage()
+async def test_a_site_that_replaces_another_keeps_its_versions(stage, monkeypatch):
+    await found_without_c(stage, monkeypatch)
+    for job in "j1", "j2", "j3":
+        await stage.submit(job)
+        await stage.wait(job)
+    await eventually(lambda: kept(stage, "a") == kept(stage, "b") == [1, 2, 3])
+    for site in "ab":
+        await stage.versions[site].roll_back("m", everywhere=False)
+    await add_c(stage, monkeypatch)
+    await eventually(lambda: stage.latest() == [2, 2, 3])
+    await retire(stage, "b")
+    await eventually(lambda: kept(stage, "c") == [1, 2, 3])
+    assert stage.services("c").versions.latest("m") == 3
+
+
+@on_stage()
+async def test_no_site_retires_while_a_version_is_copied_from_it(stage, monkeypatch):
+    await stage.commit("j")
+    opened = hold_copies(monkeypatch)
+    for site in "ab":
+        await wipe(stage, site)
+    with pytest.raises(NotReady, match="still copying version 1 of model m"):
+        await stage.operator["b"].consent(SiteChange(action="retire", sites=("c",)))
+    opened.set()
+    await eventually(lambda: kept(stage, "b"))
+    await retire(stage, "c")
+
+
+@on_stage()
+async def test_an_heir_adds_no_item_before_it_has_the_owner_s(stage, monkeypatch):
+    await stage.rows["b"].create_dataset("named", items=["rock"])
+    await stage.jobs["b"].wait_dataset_declared("named")
+    await stage.stop("a")
+    await stage.rows["b"].add_items("named", ["jazz"])
+    await eventually(lambda: stage.services("c").rows.dataset("named").columns == 2)
+    await stage.stop("b")
+    await stage.start("a")
+    change = SiteChange(action="retire", sites=("b",), heir="a")
+    await stage.operator["c"].consent(change)
+    await eventually(lambda: stage.services("a").jobs.sites.overview().pending)
+    await stage.stop("c")
+    await stage.operator["a"].consent(change)
+    with monkeypatch.context() as patch:
+        patch.setattr(site_services, "SETTLING_S", 0.1)
+        with pytest.raises(NotReady, match="that site c knows"):
+            await stage.rows["a"].add_items("named", ["punk"])
+    await stage.start("c")
+    await eventually(lambda: not stage.table("a").unasked, 60)
+    await stage.rows["a"].add_items("named", ["punk"])
+    assert await stage.rows["a"].catalogue("named") == ["rock", "jazz", "punk"]
+
+
+@on_stage()
+async def test_a_restore_to_before_the_joining_forgets_no_erasure(stage, store, monkeypatch):
+    await found_without_c(stage, monkeypatch)
+    await stage.rows["c"].create_dataset("d", columns=COLUMNS)
+    await stage.put("c", "u")
+    await backups(stage, "c").back_up(store)
+    await add_c(stage, monkeypatch)
+    await stage.rows["c"].create_dataset("d", columns=COLUMNS)
+    await stage.rows["c"].erase("d", ["u"], batch_id="request")
+    await eventually(lambda: remembered(stage, "a", of="c"))
+    await wipe(stage, "c")
+    await backups(stage, "c").restore(store)
+    await eventually(lambda: "m" in stage.table("c").models)
+    with pytest.raises(Conflict, match="erasure request"):
+        await resume(stage, "c")
+    assert (await stage.rows["c"].erase("d", ["u"], batch_id="request")).found == 1
+    await resume(stage, "c")
