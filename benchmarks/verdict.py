@@ -31,9 +31,10 @@ class Verdict:
     faults: list[str] = field(default_factory=list)
 
     def __str__(self):
-        refused = f", refused for {self.refused_for:.2f}" * bool(self.refusal)
+        refused = ", refused" + f" for {self.refused_for:.2f}" * bool(self.refused_for)
+        refused, cpu = refused * bool(self.refusal), f", {self.cpu_s:.1f} CPU s" * bool(self.cpu_s)
         figures = f"missed {self.missed:.3%}, reported {self.reported:.3%}{refused}"
-        return f"{figures}, {self.words}, {self.cpu_s:.1f} CPU s {' '.join(self.faults).upper()}"
+        return f"{figures}, {self.words}{cpu} {' '.join(self.faults).upper()}"
 
 
 def exact(sites, k):
@@ -96,11 +97,11 @@ def judge(chain, sites, k, raw=False, **how):
     verdict.cpu_s, verdict.forecast = time.process_time() - start, result.forecast
     if "weighting" in how:
         sites = weighted(sites, how["weighting"], result.idf)
-    _check(verdict, sites, result, raw)
+    check(verdict, sites, result, raw)
     return verdict
 
 
-def _check(verdict, sites, result, raw):
+def check(verdict, sites, result, raw):
     solution, w = result.solution, result.components.T.astype(float)
     quality, privacy, rows = solution.quality, solution.privacy, bounded(sites, solution.row_bound)
     (values, best), (held, along) = exact(rows, solution.k), captured(rows, w)
