@@ -320,6 +320,11 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [`site resume` took "latest" back](bug-resuming-took-latest-back.md)
 - [The first of two restored sites never asked again](bug-sites-restored-in-turn.md)
 - [One state for "this site has lost its past"](one-state-for-a-loss.md)
+- [A backup adopted a truncated file](bug-a-backup-adopted-a-short-file.md)
+- [A full store was never pruned](bug-a-full-store.md)
+- [An erasure cost the night's backup](bug-an-erasure-cancelled-the-backup.md)
+- [Erased rows stayed in unfinished uploads](bug-unfinished-uploads.md)
+- [A site opened backups that it had not made](bug-unsigned-backups.md)
 
 </details>
 

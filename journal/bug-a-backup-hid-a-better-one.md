@@ -6,7 +6,7 @@
 
 **Cause.** Only a site that had lost its backup secret was refused.
 
-**Fix.** A site with an open loss makes a backup only if it has all of the store's newest one.
+**Fix.** A site with an open loss makes a backup only if it has all of the store's newest one. If an earlier release made the newest during a loss, a restore asks the operator to choose.
 
 **Cost.** After the restore of an older backup, the nightly one fails until the site has resumed.
 

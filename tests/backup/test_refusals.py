@@ -2,11 +2,16 @@
 
 import re
 import shutil
+from copy import copy
 from pathlib import Path
 
 import pytest
+from msgspec import structs
 
+from farspan.backup import signing
+from farspan.backup.manifest import Manifest
 from farspan.errors import BadInput, Conflict, NotFound
+from farspan.transport import keys
 from tests.backup.support import SITE, flip_a_bit, manifests, site_in, stored_files
 
 
@@ -132,6 +137,49 @@ def test_a_new_backup_replaces_damaged_files(old, store):
     assert unchanged() == [largest[1]]
     site.backups.back_up(store, verify=True)
     assert not unchanged()
+
+
+def test_no_file_counts_as_whole_because_the_newest_manifest_is_damaged(old, store):
+    largest = max(stored_files(store), key=lambda path: path.stat().st_size)
+    size_bytes = largest.stat().st_size
+    for path in largest, manifests(store)[-1]:
+        path.write_bytes(path.read_bytes()[:100])
+    old[0].backups.back_up(store)
+    assert largest.stat().st_size == size_bytes
+
+
+@pytest.mark.parametrize("signer", ["nobody", "a copy", "a loader", "another authority's node"])
+def test_a_backup_that_the_site_did_not_make_is_refused(
+    old, stranger, store, key, signer, tmp_path
+):
+    (path,) = manifests(store)
+    real, private = Manifest.parse(path.name, path.read_bytes()), keys.load_private(key)
+    own_key, signature = bytes(keys.KEY_BYTES), real.head.signature if signer == "a copy" else None
+    if signer not in ("nobody", "a copy"):
+        authority, role = old[0].federation.layout.authority(SITE), "loader"
+        if signer != "a loader":
+            authority, role = copy(authority), "node"
+            authority.key_file, authority.ca_file = tmp_path / "key", tmp_path / "ca"
+            authority.rotate()
+        (tmp_path / "signer").write_bytes(authority.issue("n0", [role], 1))
+        signature = signing.sign(tmp_path / "signer", own_key)
+    slot = keys.slot_for("the authority", keys.public_bytes(private.public_key()), own_key)
+    head = structs.replace(real.head, slots=[slot], signature=signature)
+    body = real.body(keys.open_slot(real.head.slots, private))
+    path.write_bytes(Manifest.of(path.name, head, body, own_key).stored())
+    with pytest.raises(BadInput, match="is not signed"):
+        stranger.backups.restore(store, key_file=key)
+
+
+def test_an_earlier_release_s_backup_during_a_loss_is_not_the_default(stranger, store, key):
+    (path,) = manifests(store)
+    real = Manifest.parse(path.name, path.read_bytes())
+    own_key = keys.open_slot(real.head.slots, keys.load_private(key))
+    head = structs.replace(real.head, unsettled=True, signature=None)
+    later = Manifest.of(path.name.replace("000001", "000002", 1), head, real.body(own_key), own_key)
+    path.with_name(later.name).write_bytes(later.stored())
+    with pytest.raises(BadInput, match="an earlier one may have more"):
+        stranger.backups.restore(store, key_file=key, trusted=True)
 
 
 def test_the_store_shows_no_secret_and_no_name(old, store):

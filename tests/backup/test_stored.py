@@ -1,6 +1,7 @@
 """This release restores the backups of every release before it, on new machines with new keys."""
 
 import shutil
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -8,12 +9,14 @@ import pytest
 from farspan import Client
 from farspan.backup.api import Reached
 from farspan.client.operator import OperatorClient
+from farspan.errors import BadInput
 from farspan.jobs.api import Resume
 from farspan.sim.federation import Federation
 from tests.backup.stored.__main__ import ERASED, ITEMS, SITES, USERS, fit, lines
 from tests.support.waiting import until
 
 ARCHIVES = sorted((Path(__file__).parent / "stored").glob("*.tar.xz"))
+UNSIGNED = {"4a727ce.tar.xz", "9357f75.tar.xz", "f1e2299.tar.xz"}
 YEAR_S = 365 * 86_400
 
 
@@ -25,7 +28,11 @@ def test_a_stored_backup_is_restored_whole(archive, years, tmp_path):
         reached, clients = {}, [Client(federation.connect(site)) for site in SITES]
         for site, client in zip(SITES, clients, strict=True):
             federation.skew_clock(site, offset_s=years * YEAR_S)
-            reached[site] = client.backups.restore(store, key_file=store / f"{site}.key").datasets
+            restore = partial(client.backups.restore, store, key_file=store / f"{site}.key")
+            if unsigned := archive.name in UNSIGNED:
+                with pytest.raises(BadInput, match=r"is not signed.*--trusted"):
+                    restore()
+            reached[site] = restore(trusted=unsigned).datasets
         east = clients[0]
         assert east.rows.catalogue("d") == ITEMS
         assert reached["east"] == {"d": Reached(["monday", "tuesday"], None, "request")}

@@ -5,9 +5,11 @@ import asyncio
 import pytest
 
 from farspan import failpoints
+from farspan.backup import service
 from farspan.backup.manifest import Item, expired
+from farspan.backup.repository import Repository
 from farspan.backup.transfer import Transfer
-from farspan.errors import BadInput, Conflict, NotReady
+from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.rows.storage.compaction import SMALL_SEGMENTS
 from tests.backup.staged import backups, copies_in_log, copies_on_disk, hold_uploads, resume, wipe
 from tests.jobs.stage import SITES, on_stage
@@ -45,18 +47,16 @@ async def test_what_a_running_backup_needs_is_kept_until_it_ends(stage, store, m
 
 
 @on_stage()
-async def test_an_erasure_that_falls_due_cancels_a_backup(stage, store, monkeypatch):
+async def test_an_erasure_that_falls_due_makes_a_backup_begin_again(stage, store, monkeypatch):
     reached, opened = hold_uploads(monkeypatch)
     backup = asyncio.ensure_future(backups(stage, "b").back_up(store))
     await reached.wait()
     with_the_row = copies_in_log(stage, "b")
     await stage.rows["b"].erase("d", ["first"], within_s=1)
-    with pytest.raises(NotReady, match="cancelled, because an erasure must remove rows"):
-        await backup
     await eventually(lambda: stage.services("b").rows.holdings("d").erasures[0].done)
     assert not with_the_row & copies_on_disk(stage, "b") and not names(store, "manifests")
     opened.set()
-    await backups(stage, "b").back_up(store)
+    await backup
     await wipe(stage, "b")
     await backups(stage, "b").restore(store)
     await resume(stage, "b")
@@ -166,3 +166,21 @@ def test_a_backup_from_a_leap_of_the_clocks_expires_with_those_after_it():
     assert expired(backups, day_us[1]) == []
     assert expired(backups, day_us[2]) == backups[:2]
     assert expired(backups, day_us[11]) == backups[:2]
+
+
+@on_stage()
+async def test_a_store_that_is_too_full_for_a_backup_is_still_pruned(stage, store, monkeypatch):
+    first = (await backups(stage, "b").back_up(store)).backup
+    await stage.put("b", "second")
+    second = (await backups(stage, "b").back_up(store)).backup
+
+    def full(*_):
+        raise Unavailable("no space is left")
+
+    monkeypatch.setattr(Repository, "write", full)
+    monkeypatch.setattr(service, "RETRY_S", 0)
+    assert names(store, "manifests") == {first.name, second.name}
+    with pytest.raises(Unavailable, match="no space"):
+        await backups(stage, "b").back_up(store, keep_days=0)
+    assert names(store, "manifests") == {second.name}
+    assert len(names(store, "files")) == second.files

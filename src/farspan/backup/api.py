@@ -59,6 +59,8 @@ class RestoreRequest(Spec, frozen=True, kw_only=True):
     location: Location
     backup: Name | None = None  # None: the newest
     keys: dict[Name, bytes] = field(default_factory=dict)  # of backups that no node can open
+    public_key: bytes = b""  # of the authority or node that opened those, and whose word counts
+    trusted: bool = False  # the operator's word that only the site has written to the store
 
 
 class Reached(Struct, frozen=True):

@@ -3,29 +3,29 @@
 import hashlib
 import secrets
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 
+from farspan.backup import signing
 from farspan.backup.api import BackupRequest, Progress, Report
-from farspan.backup.contents import own_data, stored_files
+from farspan.backup.contents import Stored, own_data, stored_files
 from farspan.backup.manifest import (
     KINDS,
     Body,
     Head,
     Item,
     Manifest,
-    expired,
     lineage_of,
     next_name,
 )
 from farspan.backup.pins import Snapshot
+from farspan.backup.pruning import Pruning
 from farspan.backup.repository import FILES, MANIFESTS, Repository
 from farspan.backup.site import NoteBackup, Site
-from farspan.backup.transfer import GREET, THREADS, UPLOAD, Done, Task, is_intact, put
-from farspan.border.accounts import DAY_US
+from farspan.backup.transfer import GREET, UPLOAD, Done, Task, is_intact, put
 from farspan.border.audit import FLUSH
-from farspan.concurrency import first_of, together
-from farspan.errors import BadInput, Conflict, FarspanError, NotFound, NotReady, Unavailable
+from farspan.concurrency import first_of
+from farspan.errors import BadInput, Conflict, NotFound, NotReady, Unavailable
 from farspan.failpoints import failpoint
 from farspan.jobs import node_keys
 from farspan.sitelog.restoring import FROZEN
@@ -46,7 +46,9 @@ class Making:
         self._request = request
         self._progress = progress
         self._secret = b""
-        self._stored: dict[str, int] = {}  # the files that need no upload, with their sizes
+        self._stored: dict[str, int] = {}  # the files in the store, with their sizes
+        self._vouched: set[str] = set()  # those of them whose sizes the newest manifest has too
+        self._pruning = Pruning(site, repository, request.keep_days)
         self._needed: dict[str, int] = {}  # the files of this backup that are in the store
         self._uploaded: list[int] = []  # sizes
 
@@ -55,19 +57,24 @@ class Making:
         if log.frozen:
             raise NotReady(FROZEN)
         self._progress.phase = "preparing"
-        readers = await self._readers()
         names = await self._run(self._repository.names)
         newest = await self._run(self._newest, names)
         if names:
             await site.services.await_check()
             self._check_hides_none(newest)
-        self._stored = await self._run(self._reusable, newest)
+        self._stored = await self._run(self._repository.files)
+        sound = dict(newest.files.items() & self._stored.items()) if newest else {}
+        self._vouched = set() if self._request.verify else set(sound)
         if not site.table.state.secret:
             await site.table.propose(NoteBackup(secrets.token_bytes(keys.KEY_BYTES)))
         self._secret = site.table.state.secret
         time_us = (await self._host.clock.read()).least_us
         async with site.pins.pinned() as snapshot:
             unsettled = site.services.state.history.open_loss() is not None
+            whole = newest and sound == newest.files
+            if whole and not unsettled and self._pruning.due(names, time_us):
+                await self._make_room(snapshot, time_us)
+            readers = await self._readers()
             body = await first_of(self._upload(snapshot), self._yield_to_erasures(snapshot))
         await self._check_all_are_there()
         key = secrets.token_bytes(keys.KEY_BYTES)
@@ -80,18 +87,19 @@ class Making:
             slots=[keys.slot_for(holder, public, key) for public, holder in readers.items()],
             files=self._needed,
             lineage=lineage_of(self._secret),
+            signature=await self._run(signing.sign, self._host.config.key_file, key),
         )
         manifest = Manifest.of(next_name(names, time_us), head, body, key)
         await self._run(self._write_manifest, manifest)
         await site.table.propose(NoteBackup(self._secret, time_us))
         self._progress.phase = "pruning"
-        pruned, notes = await self._prune([*names, manifest.name], head)
+        await self._pruning.prune(time_us, unsettled)
         return Report(
             backup=manifest.summary(),
             moved_files=len(self._uploaded),
             moved_bytes=sum(self._uploaded),
-            pruned=pruned,
-            notes=notes,
+            pruned=self._pruning.pruned,
+            notes=self._pruning.notes,
         )
 
     async def _readers(self) -> dict[bytes, str]:
@@ -130,15 +138,22 @@ class Making:
                 "rows again and settle any loss, or back up to another place"
             )
 
-    def _reusable(self, newest: Head | None) -> dict[str, int]:
-        """Files are written whole, so all are, unless their size has changed since."""
-        files, sizes = self._repository.files(), newest.files if newest else {}
-        return {name: size for name, size in files.items() if sizes.get(name, size) == size}
+    async def _make_room(self, snapshot: Snapshot, time_us: int) -> None:
+        """A store that is too full for this backup must still lose those that are due to go."""
+        own = await self._run(
+            lambda: {each.item.file_name(self._secret) for each in self._files_of(snapshot)}
+        )
+        for name in await self._pruning.prune(time_us, False, own):
+            self._stored.pop(name, None)
+
+    def _files_of(self, snapshot: Snapshot) -> Iterator[Stored]:
+        parse = self._host.log.parse
+        return stored_files(*(parse(name, snapshot.tables[name]) for name in ("rows", "versions")))
 
     async def _yield_to_erasures(self, snapshot: Snapshot) -> None:
         sweeper = self._site.services.rows.sweeper
         await self._host.log.until(lambda: sweeper.erased_index() > snapshot.entry.index)
-        raise NotReady(
+        raise Unavailable(
             "the backup was cancelled, because an erasure must remove rows from the files that it "
             "was copying; run it again"
         )
@@ -178,10 +193,9 @@ class Making:
 
     def _lacking(self, snapshot: Snapshot) -> Untried:
         """Like `_plan`, it would hold up the event loop of a site with many files."""
-        parse, lacking = self._host.log.parse, Untried()
-        rows, versions = (parse(name, snapshot.tables[name]) for name in ("rows", "versions"))
-        for each in stored_files(rows, versions):
-            if each.item.file_name(self._secret) in self._stored and not self._request.verify:
+        lacking = Untried()
+        for each in self._files_of(snapshot):
+            if each.item.file_name(self._secret) in self._vouched:
                 self._note(each.item, 0)
             else:
                 lacking.setdefault(each.item, {}).update(each.copies)
@@ -217,9 +231,9 @@ class Making:
         return items
 
     async def _is_stored(self, item: Item) -> bool:
-        if item.file_name(self._secret) not in self._stored:
+        if (name := item.file_name(self._secret)) not in self._stored:
             return False
-        if self._request.verify and not await self._run(
+        if name not in self._vouched and not await self._run(
             is_intact, self._repository, self._secret, item
         ):
             return False
@@ -246,30 +260,3 @@ class Making:
         failpoint("backup.before_manifest")
         self._repository.write(MANIFESTS, manifest.name, manifest.stored())
         failpoint("backup.after_manifest")
-
-    async def _prune(self, names: list[str], head: Head) -> tuple[list[str], list[str]]:
-        """Manifests go before their files. Returns the backups that went, and notes."""
-        repository, keep_days, notes = self._repository, self._request.keep_days, []
-        old = [] if keep_days is None else expired(names, head.time_us - int(keep_days * DAY_US))
-        if old and head.unsettled:
-            old = []
-            notes.append("no backup was pruned, because the site has a loss that is not settled")
-        for name in old:
-            await self._run(repository.delete, MANIFESTS, name)
-        # The files are listed first, so each that another leader's backup needs is new or named.
-        unused = set(await self._run(repository.files))
-        for name in await self._run(repository.names):
-            try:
-                unused -= (await self._run(repository.manifest, name)).head.files.keys()
-            except Unavailable:
-                raise
-            except FarspanError as error:
-                return old, [*notes, f"no file was pruned, because {error}"]
-        await self._host.log.sync()  # a leader that was replaced learns so, and stops
-        failpoint("backup.before_prune")
-        await together(self._delete(unused) for _ in range(THREADS))
-        return old, notes
-
-    async def _delete(self, names: set[str]) -> None:
-        while names:
-            await self._run(self._repository.delete, FILES, names.pop())

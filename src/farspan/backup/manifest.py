@@ -12,6 +12,7 @@ import msgspec
 from msgspec import Struct
 
 from farspan.backup.api import Backup
+from farspan.backup.signing import Signature
 from farspan.errors import BadInput
 from farspan.transport import keys
 from farspan.transport.api import Slot
@@ -64,6 +65,7 @@ class Head(Struct, frozen=True, kw_only=True):
     slots: list[Slot]
     files: dict[str, int]  # all that a restore reads, with their sizes in bytes
     lineage: str = ""  # the same for all backups of a site, until it is wiped and not restored
+    signature: Signature | None = None  # releases up to 0.7.0 made none
 
 
 class Body(Struct, frozen=True, kw_only=True):

@@ -89,6 +89,14 @@ class Repository:
         with self._access("delete from"), suppress(FileNotFoundError):
             self._system.delete_file(f"{self._root}/{folder}/{name}")
 
+    def abort_uploads(self) -> None:
+        """Those that a crash cut short. In a folder, they are among the `files` instead."""
+        if self.location.s3:
+            from farspan.backup.uploads import abort_unfinished
+
+            with self._access("abort the unfinished uploads in"):
+                abort_unfinished(self.location.s3, self._root, S3_TIMEOUT_S)
+
     def shown(self, folder: str, name: str) -> str:
         return f"{str(self.location).rstrip('/')}/{self._site}/{folder}/{name}"
 

@@ -7,7 +7,7 @@ from contextlib import suppress
 
 import msgspec
 
-from farspan.backup import contents, later
+from farspan.backup import contents, later, signing
 from farspan.backup.api import Progress, Report, RestoreRequest
 from farspan.backup.contents import Stored
 from farspan.backup.later import States
@@ -97,6 +97,12 @@ class Restoring:
         manifest = self._repository.manifest(wanted or names[-1])
         if manifest.head.folder_version > self._site.folder_version:
             raise _too_new(manifest, f"data of version {manifest.head.folder_version}")
+        if manifest.head.unsettled and not (manifest.head.signature or wanted) and len(names) > 1:
+            raise BadInput(
+                f"release {manifest.head.release} made the newest backup, {manifest.name}, during "
+                "a loss, so an earlier one may have more; see `farspan site backups`, and choose "
+                "one with --backup"
+            )
         return manifest
 
     def _check_empty(self) -> None:
@@ -120,7 +126,22 @@ class Restoring:
                 f"no key of these nodes opens {manifest.summary().describe_keys()}; pass one of "
                 f"those with --key, such as that time's keys/{self._site.name}/{AUTHORITY_FILE}"
             )
-        return manifest.body(key)
+        body = manifest.body(key)
+        if not self._request.trusted:
+            self._check_signed(manifest, key)
+        return body
+
+    def _check_signed(self, manifest: Manifest, key: bytes) -> None:
+        signature, site = manifest.head.signature, self._site.name
+        known = [*node_keys.authorities(self._host), *filter(None, [self._request.public_key])]
+        if not (signature and signing.is_by_a_node(signature, key, known)):
+            cause = "is not signed, like those of release 0.7.0 and earlier"
+            if signature:
+                cause = f"is not signed by a node of an authority that site {site} now trusts"
+            raise BadInput(
+                f"backup {manifest.name} {cause}; if only site {site} can have written to "
+                f"{self._repository.location}, pass --trusted, or else choose another with --backup"
+            )
 
     def _check_files(self, manifest: Manifest) -> None:
         """Before anything is written. Other damage shows when a file is read."""

@@ -155,9 +155,9 @@ class Transfer:
         return await together(map(one, order.tasks))
 
     def _upload(self, repository: Repository, secret: bytes, task: Task) -> int:
-        failpoint("backup.before_upload")
         if task.check_first and is_intact(repository, secret, task.item):
             return 0
+        failpoint("backup.before_upload")
         return put(repository, secret, task.item, self._read(task))
 
     def _download(self, repository: Repository, secret: bytes, task: Task) -> int:

@@ -78,6 +78,9 @@ def restore(
     key: Annotated[
         Path | None, Option(help="The authority's key file, if the nodes' keys have changed.")
     ] = None,
+    trusted: Annotated[
+        bool, Option("--trusted", help="Accept an unsigned backup, as of release 0.7.0 or earlier.")
+    ] = False,
     in_place: Annotated[
         bool, Option("--in-place", help="Declare that the nodes were restored from snapshots.")
     ] = False,
@@ -85,7 +88,7 @@ def restore(
     as_json: JsonOption = False,
 ) -> None:
     """Fill this site's empty nodes from a backup. If it is interrupted, run it again."""
-    if in_place == (url is not None) or (in_place and (name or key)):
+    if in_place == (url is not None) or (in_place and (name or key or trusted)):
         raise BadInput("give either the URL of the backups, or --in-place alone")
     connection = connect(profile)
     client = BackupsClient(connection)
@@ -95,7 +98,9 @@ def restore(
         show(datasets, as_json, "\n".join(lines))
         return
     with Steps(quiet=as_json) as steps:
-        report = client.restore(url, backup=name, key_file=key, on_progress=_shown(steps))
+        report = client.restore(
+            url, backup=name, key_file=key, trusted=trusted, on_progress=_shown(steps)
+        )
     used = report.backup
     first = f"restored site {used.site} from backup {used.name}, of {iso_time(used.time_us)}"
     _show_report(report, as_json, [first, *_next_steps(report.datasets)])

@@ -92,15 +92,19 @@ class BackupsClient:
         *,
         backup: str | None = None,
         key_file: str | Path | None = None,
+        trusted: bool = False,
         on_progress: OnProgress | None = None,
     ) -> Report:
         """Fill empty nodes from a backup, by default the newest.
 
         `key_file` is the key of the authority or of a node, as it was at the backup. It is needed
-        only if no node has one of those, and it stays on this machine.
+        only if no node has one of those, and it stays on this machine. `trusted` also accepts a
+        backup that the site has not signed, such as one of release 0.7.0 or earlier.
         """
-        opened = self._open_with(Path(key_file), place, backup) if key_file else {}
-        request = RestoreRequest(location=locate(place), backup=backup, keys=opened)
+        opened, public = self._open_with(Path(key_file), place, backup) if key_file else ({}, b"")
+        request = RestoreRequest(
+            location=locate(place), backup=backup, keys=opened, public_key=public, trusted=trusted
+        )
         return self._follow("restores", request, on_progress)
 
     def restore_in_place(self) -> dict[str, Reached]:
@@ -113,7 +117,10 @@ class BackupsClient:
             "POST", url("backups"), list[Backup], json=locate(place), timeout_s=LIST_TIMEOUT_S
         )
 
-    def _open_with(self, key_file: Path, place: Place, name: str | None) -> dict[str, bytes]:
+    def _open_with(
+        self, key_file: Path, place: Place, name: str | None
+    ) -> tuple[dict[str, bytes], bytes]:
+        """The keys of the backups that it opens, and its own public key."""
         from farspan.transport import keys
 
         private, backups = keys.load_private(key_file), self.stored(place)
@@ -121,7 +128,7 @@ class BackupsClient:
         wanted = next((b for b in reversed(backups) if name in (None, b.name)), None)
         if wanted and not wanted.trouble and wanted.name not in opened:
             raise BadInput(f"{key_file} is the wrong key for {wanted.describe_keys()}")
-        return opened
+        return opened, keys.public_bytes(private.public_key())
 
     def _follow(self, kind: str, request: object, on_progress: OnProgress | None) -> Report:
         """Each request returns within seconds. Repeating it also moves the work to a new leader."""

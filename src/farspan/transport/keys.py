@@ -38,6 +38,10 @@ def public_bytes(key: Any) -> bytes:
     )
 
 
+def public_key(public: bytes) -> ec.EllipticCurvePublicKey:
+    return ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), public)
+
+
 def load_private(path: Path) -> PrivateKey:
     """Of a node's key file or an authority's."""
     try:
@@ -52,15 +56,16 @@ def load_private(path: Path) -> PrivateKey:
 
 
 def slot_for(holder: str, public: bytes, key: bytes) -> Slot:
-    recipient = ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), public)
-    return Slot(holder, fingerprint(public), _SUITE.encrypt(key, recipient, info=_INFO))
+    return Slot(holder, fingerprint(public), _SUITE.encrypt(key, public_key(public), info=_INFO))
 
 
 def open_slot(slots: Iterable[Slot], private: PrivateKey) -> bytes | None:
     """The secret, if it was sealed for this private key."""
     own = fingerprint(public_bytes(private.public_key()))
     slot = next((slot for slot in slots if slot.fingerprint == own), None)
-    return _SUITE.decrypt(slot.sealed, private, info=_INFO) if slot else None
+    with suppress(InvalidTag):
+        return _SUITE.decrypt(slot.sealed, private, info=_INFO) if slot else None
+    return None
 
 
 def open_with_node_keys(slots: list[Slot], key_file: Path) -> list[bytes]:
