@@ -130,6 +130,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Privacy's cost was understated](bug-understated-cost.md)
 - [Errors that were rated as signal](bug-errors-rated-as-signal.md)
 - [The byte estimate gave away an exact figure of a private site's rows](bug-byte-estimate-read-the-rows.md)
+- [A short window refunded days that a longer one still read](bug-short-window-refunded-days.md)
 
 </details>
 

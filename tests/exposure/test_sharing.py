@@ -123,10 +123,23 @@ def test_datasets_share_the_nights_so_that_a_year_of_them_fits(windows):
     for night, (name, days) in itertools.product(range(366), enumerate(windows)):
         today, why = START + timedelta(night), purpose(night > 0)
         window = Window(today, days) if days else None
-        ledger = Ledger(site, str(name), window, today, (1 + night) * 86_400 * 10**6)
+        ledger = Ledger(site, str(name), window, today, (1 + night) * 86_400 * 10**6, max(windows))
         bill = Bill(str(night), why, offer(ledger, LIMITS, why))
         ledger.pay(bill, b"%d" % night, bill.allowance.usual, 0, LIMITS, today if days else NO_DAY)
-        borne.append((night + (days or 999), bill.allowance.usual))
+        borne.append((night + (max(windows) if days else 999), bill.allowance.usual))
         oldest = night if days else night - 1  # the windows' jobs come later in the night
         counted = sum(amount for last, amount in borne if last >= oldest)
         assert ledger.spent() == pytest.approx(counted) and counted <= LIMIT
+
+
+@on_stage()
+async def test_a_short_window_refunds_nothing_while_a_longer_one_has_its_days(stage):
+    pass_days(0)
+    for name, days in ("recent", 2), ("month", 30):
+        await declare(stage, name, window_days=days)
+    spent = await run(stage, "recent")
+    pass_days(3)
+    assert stage.spent("b", "month") == stage.spent("b", "recent") == pytest.approx(spent)
+    assert budget(stage).standing("recent").nightly == budget(stage).standing("month").nightly
+    pass_days(31)
+    assert stage.spent("b", "month") == 0

@@ -29,6 +29,7 @@ class Pay(Struct, tag=True):
     limits: list[Limit] | None = None
     today: date = date.min
     time_us: int = 0
+    longest_days: int = 0
     limit: float | None = None  # these two stood for `limits`
     kept: float = 0.0
 
@@ -77,7 +78,8 @@ def apply(site: dict[str, Books], command: Command, entry: Entry) -> None:
             limits = [] if command.limit is None else [Limit(command.limit, kept=command.kept)]
             _pay(Ledger({name: books}, name, command.window), command, limits)
         case Pay():
-            ledger = Ledger(site, name, command.window, command.today, command.time_us)
+            when = command.window, command.today, command.time_us, command.longest_days
+            ledger = Ledger(site, name, *when)
             _pay(ledger, command, command.limits or [])
         case Renew():
             books = site.setdefault(name, Books.new())

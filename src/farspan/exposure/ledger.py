@@ -41,6 +41,9 @@ class Ledger:
 
     Without a `window`, the other datasets' windows are those of their last jobs, up to `today`.
     So one clock that leaps refunds nothing.
+
+    The same day's rows may be in all of the ledger's datasets. So every payment lasts for at least
+    the `longest_days` that any of their windows has.
     """
 
     site: dict[str, Books]
@@ -48,6 +51,7 @@ class Ledger:
     window: Window | None = None
     today: date = date.min
     time_us: int = 0
+    longest_days: int = 0
 
     @cached_property
     def own(self) -> Books:
@@ -79,7 +83,7 @@ class Ledger:
             )
             today = min(self.today, max(books.paid.keys() - {NO_DAY}, default=NO_DAY))
             today = self.window.today if self.window else today
-            days: float = books.window_days
+            days: float = max(books.window_days, self.longest_days)
             if name == self.dataset:  # declaring a shorter window ends nothing early
                 days = max(days, self.window.days) if self.window else math.inf
             for day, paid in account.paid.items():

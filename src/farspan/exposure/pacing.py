@@ -24,11 +24,12 @@ class Pace:
     def __init__(self, ledger: Ledger, limit: Limit) -> None:
         window, owed = ledger.window, ledger.owed(limit.whole)
         self.left = room = limit.most - math.fsum(owed.values())
-        self.full = NIGHTS_SHARE * limit.most / (window.days + 1 if window else YEAR_NIGHTS)
+        counted = max(window.days, ledger.longest_days) + 1 if window else 0  # nights
+        self.full = NIGHTS_SHARE * limit.most / (counted or YEAR_NIGHTS)
         self.thinnest = THINNEST_NIGHT * self.full
         # Numbers of nights from now, each with the room that there is for them all.
         self.rooms = [] if window else [(max(1, round(YEAR_NIGHTS - ledger.own.nights)), room)]
-        for night in range(window.days + 1 if window else 0):
+        for night in range(counted):
             self.rooms.append((night + 1, room))
             room += owed.get(night, 0.0)
         lasting = min(room / nights for nights, room in self.rooms)

@@ -132,6 +132,7 @@ class Budget:
             limits=limits,
             today=ledger.today,
             time_us=ledger.time_us,
+            longest_days=ledger.longest_days,
         )
         failpoint("exposure.before_pay")
         try:
@@ -203,7 +204,10 @@ class Budget:
         if cut is not None:
             today, time_us = cut.first_day and cut.first_day + timedelta(days or 0), cut.time_us
         window = Window(today, days) if days and today else None
-        return Ledger(self._table.state, dataset, window, day_of(time_us), time_us)
+        sharing = self.sharing(dataset)
+        windows = (each.window_days or 0 for each in self._rows.datasets() if each.name in sharing)
+        longest = max(windows, default=0)
+        return Ledger(self._table.state, dataset, window, day_of(time_us), time_us, longest)
 
     def _purpose(
         self, model: ModelSpec, settings: SolverSettings, start: int | None, cut: Cut
