@@ -127,7 +127,8 @@ class Batch:
     @classmethod
     def from_matrix(cls, keys: TextsLike, matrix: Any, op: Op = "replace") -> "Batch":
         """The rows of a scipy sparse matrix."""
-        csr = matrix.tocsr()
+        # Converting COO sums its duplicates, which would wrap or round in a narrow type.
+        csr = (_widened(matrix) if matrix.format == "coo" else matrix).tocsr()
         return cls(keys, csr.indptr, csr.indices, csr.data, op)
 
     @property
@@ -220,6 +221,11 @@ class Batch:
         raise BadInput(
             f"row {row} of the batch has {what} {array[entry]}; it must be from {low} to {high}"
         )
+
+
+def _widened(coo: Any) -> Any:
+    values = coo.data.astype(np.result_type(coo.dtype, np.float64))
+    return type(coo)((values, (coo.row, coo.col)), coo.shape)
 
 
 def _integers(array: ArrayLike, what: str) -> NDArray[Any]:

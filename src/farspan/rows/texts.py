@@ -127,7 +127,7 @@ def check_list(given: object, what: str) -> None:
 def _encode(text: object) -> bytes:
     if isinstance(text, str):
         return text.encode(errors="surrogatepass")  # `check` then rejects a lone surrogate
-    if isinstance(text, int | np.integer):
+    if isinstance(text, int | np.integer) and not isinstance(text, bool):
         return b"%d" % text
     raise BadInput(f"a key or name must be text or an integer, not {type(text).__name__}")
 
