@@ -1,5 +1,7 @@
 """Opens the folder that `export` or `farspan fit` wrote, and checks it against its manifest."""
 
+import hashlib
+import io
 import os
 from collections.abc import Collection
 from pathlib import Path
@@ -39,7 +41,7 @@ def read_folder(folder: Path) -> tuple[LocalVersion, list[str] | None]:
             )
         files = fields.get(FILES) or os.listdir(folder)
         if "rotation.npy" in files:
-            rotation = np.load(folder / "rotation.npy").astype("<f4").tobytes()
+            rotation = _read_rotation(folder / "rotation.npy", files)
             manifest = replace(manifest, solution=replace(manifest.solution, rotation=rotation))
         if "items.parquet" in files:
             whole, names = _read_parquet(folder, manifest)
@@ -68,6 +70,14 @@ def read_folder(folder: Path) -> tuple[LocalVersion, list[str] | None]:
 def names_digest(names: list[str] | None) -> str | None:
     """What a folder's manifest says of its items' names."""
     return None if names is None else digest_of(msgspec.json.encode(names))
+
+
+def _read_rotation(path: Path, files: Collection[str]) -> bytes:
+    """Early releases wrote no digests of their files."""
+    content = path.read_bytes()
+    if isinstance(files, dict) and files[path.name] != hashlib.sha256(content).hexdigest():
+        raise BadInput(f"{path} was changed: it does not match its folder's manifest")
+    return bytes(np.load(io.BytesIO(content)).astype("<f4").tobytes())
 
 
 def _read_npy(
