@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import scipy.sparse as sp
 
 from farspan.errors import BadInput
 from farspan.scores.chunk import Csr
@@ -69,3 +70,34 @@ def test_a_site_without_rows_measures_nothing(sites):
     sites.put("elsewhere", keys(ROWS), X, sites.there)
     sites.fit("elsewhere")
     assert sites.scores.evaluate("elsewhere", [2]).trials == [(2, None, None)]
+
+
+def test_one_heavy_item_does_not_wipe_out_the_weaker_components(sites):
+    rng = np.random.default_rng(0)
+    plays = rng.integers(300, size=(2, ROWS, 1)) * rng.integers(2, size=(2, ROWS, 1))
+    own, unseen = (
+        sp.hstack([rows, sp.csr_array(heavy)], "csr")
+        for rows, heavy in zip((X, UNSEEN), plays, strict=True)
+    )
+    sites.fill("heavy", own)
+    model = sites.fit("heavy-6", "heavy", k=6)
+    (trial,) = sites.scores.evaluate("heavy-6", [6]).trials
+    assert trial.recall == pytest.approx(plainly(model, unseen, 6)[0], rel=0.1)
+
+
+def test_nothing_is_subtracted_for_users_who_came_after_the_version(sites):
+    sites.declare("later", WIDTH)
+    sites.put("later", keys(ROWS), X, sites.there)
+    model = sites.fit("later-64", "later", k=64)
+    sites.put("later", keys(ROWS, "new"), UNSEEN)
+    ((_, recall, variance),) = sites.scores.evaluate("later-64", [64], current=True).trials
+    truth = plainly(model, UNSEEN, 64)
+    assert recall == pytest.approx(truth[0], abs=0.012)
+    assert variance == pytest.approx(truth[1], rel=1e-3)
+
+
+def test_a_version_without_a_mean_states_no_recall_by_popularity(sites):
+    sites.fill("plain", X)
+    sites.fit("uncentred", "plain", centre=False)
+    popular, whole = sites.scores.evaluate("uncentred", [0, 5]).trials
+    assert popular.recall is None and whole.recall > 0

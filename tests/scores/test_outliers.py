@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import scipy.sparse as sp
 
 from farspan.inputs.generate import Recipe, matrix
 from farspan.scores import anomaly
@@ -93,3 +94,21 @@ def test_a_wave_of_bots_does_not_become_the_norm():
     signals[:600, anomaly.VALUES] = np.log(2000)
     found = anomaly.anomalies(signals, anomaly.norms_of(signals))
     assert found[:600].min() > max(found[600:].max(), 3)
+
+
+def test_an_empty_row_has_no_large_values(sites):
+    sites.fill("shares", HONEST["tastes"] / 1000)
+    sites.fit("shares")
+    sites.put("shares", ["empty"], sp.csr_array((1, 2000)))
+    assert "empty" not in {each.key for each in sites.scores.outliers("shares")}
+
+
+def test_items_that_are_newer_than_the_version_make_no_row_more_unusual(sites):
+    sites.fill("trend", HONEST["tastes"])
+    sites.fit("trend")
+    sites.here.rows.widen("trend", 2020)
+    rows = np.zeros((2, 2020))
+    rows[:, 1999] = rows[1, 2000:] = 1
+    sites.put("trend", ["plain", "fan"], sp.csr_array(rows))
+    found = {o.key: o.anomaly for o in sites.scores.outliers("trend", above=-9, limit=10_000)}
+    assert found["fan"] == found["plain"]

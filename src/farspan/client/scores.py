@@ -218,6 +218,8 @@ class ScoresClient:
                     body = self._ask(model, opened.version, "trial", asked)
                     total += msgspec.json.decode(body, type=Tally)
         recalls = [hits / total.sought if total.sought else None for hits in total.hits]
+        if ks[0] == 0 and not opened.manifest.settings.centre:
+            recalls[0] = None  # popularity is the mean, which such a version lacks
         shares = [own / total.squares if total.squares > 0 else None for own in total.captured]
         return Evaluation(opened.version, total.rows, list(map(Trial, ks, recalls, shares)))
 

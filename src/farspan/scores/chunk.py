@@ -84,9 +84,10 @@ class Signalling:
         self._items, lengths = items, np.maximum(np.diff(raw.indptr), 1)
         self._signals = signals = np.empty((len(lengths), len(anomaly.SIGNALS)))
         squares = squared_lengths(raw.indptr, raw.values) / lengths
-        signals[:, anomaly.ITEMS] = np.log(lengths)
-        signals[:, anomaly.VALUES] = np.log(np.where(squares > 0, squares, 1)) / 2
-        sample = raw.within(items.width).sample()
+        signals[:, anomaly.VALUES] = np.log(np.where(squares > 0, squares, np.nan)) / 2
+        raw = raw.within(items.width)  # the means are judged by the number of their terms
+        signals[:, anomaly.ITEMS] = np.log(np.maximum(np.diff(raw.indptr), 1))
+        sample = raw.sample()
         self._given = np.diff(sample.indptr)
         rarity = sample.sums(items.facts.rarity[sample.indices]) / np.maximum(self._given, 1)
         signals[:, anomaly.RARITY] = np.where(self._given > 0, rarity, np.nan)

@@ -3,7 +3,8 @@
 A fifth of each row's items are hidden, and sought among its picks. The rows were part of the
 version's own input, which flatters a large k. So each row's share is first taken out of the
 loadings: with x centred and z = x W, they become W - x'z / ((n - 1) variance), which is one power
-step without that row. See journal/evaluation.md.
+step without that row. A component stays orthogonal to the stronger ones, so its x lacks the row's
+parts along those. See journal/evaluation.md.
 """
 
 from collections.abc import Sequence
@@ -29,15 +30,22 @@ _MIXER = np.uint64(0x9E3779B97F4A7C15)
 
 
 async def evaluate(
-    items: Items, shard: RowShard, count: int, ks: Sequence[int], top: int, run: OnThread
+    items: Items,
+    shard: RowShard,
+    fitted: Array,
+    count: int,
+    ks: Sequence[int],
+    top: int,
+    run: OnThread,
 ) -> Tally:
-    """Of the shard's first `count` rows."""
+    """Of the shard's first `count` rows. `fitted` marks those that the version was made from."""
     rows, total = Csr(shard.indptr, shard.indices, shard.values), Tally.empty(len(ks))
     count = min(count, len(shard.key_hashes))
     sizes = shard.indptr[:count] + np.arange(count) * (items.k + top) * len(ks) // 8
     firsts = np.unique(sizes // _TRIAL_ENTRIES, return_index=True)[1]
     for first, stop in pairwise([*firsts.tolist(), count]):
-        trial = await run(_Trial, items, rows.rows(first, stop), shard.key_hashes[first:stop])
+        some = rows.rows(first, stop), shard.key_hashes[first:stop], fitted[first:stop]
+        trial = await run(_Trial, items, *some)
         total += await _tally(items, trial, ks, top, run)
     return total
 
@@ -58,7 +66,7 @@ async def _tally(
 
 
 class _Trial:
-    def __init__(self, items: Items, stored: Csr, key_hashes: Array) -> None:
+    def __init__(self, items: Items, stored: Csr, key_hashes: Array, fitted: Array) -> None:
         self._items = items
         raw = stored.within(items.width)
         hides = _hides(raw, key_hashes)
@@ -80,7 +88,7 @@ class _Trial:
 
         squares = _sums(whole, np.square(whole.values, dtype=np.float64))
         bound = (items.solution.row_bound or np.inf) ** 2
-        self._weights = 1 / np.maximum(squares / bound, 1)  # that the rows had in a private job
+        self._weights = fitted / np.maximum(squares / bound, 1)  # that the rows had in the job
         self._distances = inner(whole.values, np.ones_like(resolved))
         self._squares, self._overlaps = inner(whole.values, resolved), inner(others, resolved)
 
@@ -89,9 +97,11 @@ class _Trial:
         items, formulas = self._items, self._items.formulas
         whole, shown = (formulas.scores(each.result) for each in self.products)
         totals = max(items.solution.rows - 1, 1) * formulas.deviations.astype(np.float64) ** 2
-        self._pulls = self._weights[:, None] * whole / np.maximum(totals, self._squares[:, None])
-        self._whole = whole - self._pulls * self._squares[:, None]
-        self._shown = shown - self._pulls * self._overlaps[:, None]
+        squares = (self._squares[:, None] - _of_stronger(whole, whole)).clip(min=0)
+        overlaps = self._overlaps[:, None] - _of_stronger(whole, shown)
+        self._pulls = self._weights[:, None] * whole / np.maximum(totals, squares)
+        self._whole = whole - self._pulls * squares
+        self._shown = shown - self._pulls * overlaps
 
     def hidden_values(self, entries: slice, loadings: Array) -> Doubles:
         """(entries, k + 1): what each number of components, from 0, makes of hidden entries."""
@@ -123,6 +133,12 @@ class _Trial:
             hits=hits,
             captured=captured[ks].tolist(),
         )
+
+
+def _of_stronger(first: Array, second: Array) -> Doubles:
+    """(rows, k): the inner product of two sets of scores over the components before each."""
+    terms = np.multiply(first, second, dtype=np.float64)
+    return np.asarray(terms.cumsum(axis=1) - terms)
 
 
 def _sums(rows: Csr, terms: Array) -> Doubles:

@@ -11,6 +11,7 @@ import numpy as np
 from aiohttp import web
 from msgspec.structs import replace
 
+from farspan.arrays import Array
 from farspan.concurrency import both
 from farspan.errors import BadInput, Conflict, NotReady, Refused
 from farspan.failpoints import failpoint
@@ -131,9 +132,31 @@ class ScoreService:
         if (k := max(asked.ks)) > (most := held.manifest.solution.k):
             raise BadInput(f"k is {k}, but the version has only {most} components")
         async with self._parts:
+            own = await self._fitted_keys(held.manifest, asked)
             items, rows = await self._read(held, asked.plan.scope, asked.part, asked.plan.parts)
-            work = items, rows.shard, asked.rows, asked.ks, asked.top, self._host.compute
+            hashes = rows.shard.key_hashes
+            fitted = await self._host.compute(np.isin, hashes, hashes if own is None else own)
+            work = items, rows.shard, fitted, asked.rows, asked.ks, asked.top, self._host.compute
             return json_response(await evaluate(*work))
+
+    async def _fitted_keys(self, manifest: Manifest, asked: TrialRequest) -> Array | None:
+        """For current rows, the part's key hashes in the version's cut, while that is kept."""
+        if not asked.plan.scope.current:
+            return None
+        try:
+            own = self._own_cut(manifest)
+            scope = replace(
+                asked.plan.scope, current=False, cutoff_us=own.cutoff_us, first_day=own.first_day
+            )
+            cut = self._cut(manifest, scope)
+            needed = self._parts_for(*self._rows.size_bound(cut), manifest.solution.k)
+            pieces, hashes = max(1, needed // asked.plan.parts), []
+            for piece in range(asked.part * pieces, (asked.part + 1) * pieces):
+                rows = await self._keyed.shard(cut, piece, asked.plan.parts * pieces)
+                hashes.append(rows.shard.key_hashes)
+        except Refused:
+            return None
+        return np.concatenate(hashes)
 
     async def _lookup(self, request: web.Request) -> web.Response:
         """It runs on the disk's threads, where it does not queue behind a job's arithmetic."""
