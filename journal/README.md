@@ -402,5 +402,15 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [`status` passed a site that could save no rows](bug-status-missed-a-site-without-room-for-copies.md)
 - [Deleting a retired site's trust file made every node unready](bug-trust-file-of-a-retired-site.md)
 - [A waiting read outlived its revocation](bug-wait-outlived-its-revocation.md)
+- [A late batch replaced newer rows](bug-batches-ignored-their-date.md)
+- [Evaluation understated recall in three ways](bug-evaluation-subtracted-too-much.md)
+- [Empty rows and users of new items were listed as bots](bug-honest-rows-listed-as-bots.md)
+- [Printed lists became items, and keys printed as floats erased nobody](bug-lists-and-floats-as-ids.md)
+- [A pandas mask erased the users 0 and 1](bug-mask-erased-two-users.md)
+- [The model summed the deleted lines of a change feed](bug-reader-summed-a-change-feed.md)
+- [A half-copied export opened with another version's rotation](bug-rotation-of-another-version.md)
+- [Two hundred clicks were stored as -56](bug-small-integers-wrapped.md)
+- [A retried stream committed no rows and sealed the night](bug-spent-stream-sealed-the-night.md)
+- [Other rows for a staged batch were acknowledged and dropped](bug-staged-batch-dropped-other-rows.md)
 
 </details>

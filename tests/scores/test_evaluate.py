@@ -5,9 +5,10 @@ import pytest
 import scipy.sparse as sp
 
 from farspan.errors import BadInput
+from farspan.jobs.api import JobRequest
 from farspan.scores.chunk import Csr
 from farspan.scores.evaluation import _hides
-from farspan.specs import Weighting
+from farspan.specs import SolverSettings, Weighting
 from tests.scenarios.commands import Terminal
 from tests.scores.support import keys, sites_in, users
 
@@ -97,7 +98,9 @@ def test_nothing_is_subtracted_for_users_who_came_after_the_version(sites):
 
 
 def test_a_version_without_a_mean_states_no_recall_by_popularity(sites):
-    sites.fill("plain", X)
-    sites.fit("uncentred", "plain", centre=False)
+    sites.fill("uncentred", X)
+    request = JobRequest(model="uncentred", settings=SolverSettings(centre=False))
+    status = sites.here.jobs.wait(sites.here.jobs.submit(request).job)
+    sites.here.model("uncentred", status.version, wait_s=60)
     popular, whole = sites.scores.evaluate("uncentred", [0, 5]).trials
     assert popular.recall is None and whole.recall > 0

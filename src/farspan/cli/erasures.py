@@ -137,7 +137,22 @@ def _keys(named: list[str], path: Path | None) -> list[str]:
                 )
     if not (named or listed):
         raise BadInput("name at least one key, or pass --keys-file")
+    _check_undamaged(named if path and path.suffix.lower() == ".json" else named + listed)
     return named + listed
+
+
+def _check_undamaged(keys: list[str]) -> None:
+    import pyarrow as pa
+
+    from farspan.inputs.spelling import first_damage
+    from farspan.rows.texts import Texts
+
+    Texts.of(keys).check("row key")
+    if damage := first_damage(pa.array(keys, pa.large_string())):
+        raise BadInput(
+            f"the key {damage[1]}; correct it, or if it was loaded just so, "
+            "give the keys as a .json list with --keys-file"
+        )
 
 
 def _follow(client: "RowsClient", receipt: "Receipt", give_up_s: float) -> "Erasure":

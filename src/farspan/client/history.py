@@ -80,6 +80,7 @@ def ingest_history(
 
     options = structs.replace(options, day_column=day_column)
     sources = open_sources(data, options, full=run.full or run.correct)
+    loading.check_not_spent(rows, dataset, sources, run)
     for reading in (chosen := readings(sources)):
         on_reading(reading)
     client, columns = loading.columns_for(connection, found, sources, options, run)

@@ -30,10 +30,7 @@ from farspan.specs import Name, plain_words
 SENDERS = 6
 QUEUED_BATCHES = 1024
 COMMIT_ATTEMPTS = 8  # each fails only if the site has dropped a staged batch since the last
-NO_ROWS = (
-    "this correction has an empty list, or a stream without rows, which may have been read "
-    "before; open its input again, or to remove the load's rows, pass an empty table"
-)
+NO_ROWS = "this correction has an empty list; to remove the load's rows, pass an empty table"
 
 OnProgress: TypeAlias = Callable[[Literal["reading", "saving"], float], None]
 """Is told the stage, and the share of it that is done."""
@@ -175,6 +172,7 @@ def ingest(
         run = run if op else keep_op(run, earlier)
 
     sources = open_checked(data, options, run)
+    check_not_spent(RowsClient(connection), dataset, sources, run)
     for reading in (chosen := readings(sources)):
         on_reading(reading)
     client, columns = columns_for(connection, declared, sources, options, run)
@@ -222,6 +220,17 @@ def open_checked(data: Any, options: ReadOptions, run: Run) -> list[Source]:
     return sources
 
 
+def check_not_spent(client: RowsClient, dataset: str, sources: Sequence[Source], run: Run) -> None:
+    """A spent stream looks like an empty one, so neither may stand for an export."""
+    spent = [each.name for each in sources if each.maybe_spent]
+    lasts = run.load_id or run.seal or run.full or run.op == "erase" or len(sources) > 1
+    if spent and (lasts or not all(load.committed for load in client.loads(dataset))):
+        raise BadInput(
+            f"{spent[0]} is a stream without rows, which may have been read before; "
+            "open its input again, or if there really are no rows, pass an empty table"
+        )
+
+
 def columns_for(
     connection: Connection,
     declared: Dataset,
@@ -256,7 +265,7 @@ def missing_rows(sources: Sequence[Source]) -> BadInput | None:
     """Why the input may lack rows by mistake, which a correction would take back."""
     if empty := next((each.beside_empty for each in sources), ""):
         return may_have_failed(empty)
-    return BadInput(NO_ROWS) if not sources or any(each.maybe_spent for each in sources) else None
+    return BadInput(NO_ROWS) if not sources else None
 
 
 def add_unknown_items(client: RowsClient, dataset: str, columns: Columns, width: int) -> int:

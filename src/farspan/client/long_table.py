@@ -1,5 +1,6 @@
 """Reads a table with a user, an item and perhaps a value on each line, with numpy alone."""
 
+import re
 from contextlib import suppress
 from datetime import date
 from decimal import Decimal
@@ -10,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from farspan.errors import BadInput
+from farspan.inputs.markers import change_pattern, markers_among, why_refused
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.roles import (
     Layout,
@@ -50,12 +52,15 @@ class LongTable:
             raise BadInput(f"the table has several columns named {twice[0]!r}")
         times = [at for at, label in enumerate(labels) if _holds_times(table[label])]
         index, ranges = _index_in_arrow(table)
+        markers = markers_among([*map(str, labels)])
         labels += ranges
-        layout = Layout(index=[labels.index(name) for name in index], idle=times)
+        layout = Layout(index=[labels.index(name) for name in index], idle=[*times, *markers])
         chosen = [
             labels[at] for at in choose_columns("the table", [*map(str, labels)], options, layout)
         ]
         check_stored("the table", chosen, ranges)
+        for label in (labels[at] for at in markers if labels[at] not in chosen):
+            _check_no_change(str(label), column_values(table[label]))
         users, items, *values = (column_values(table[label]) for label in chosen)
         self.users, self.rows = _distinct(users, "user")
         """The user of each row of a result, in order of first appearance; and each line's row."""
@@ -87,6 +92,13 @@ def usual_roles(table: Any) -> dict[str, str]:
     labels = [*_index_names(table), *_index_in_arrow(table)[1], *(column_labels(table) or [])]
     roles = {label: role_of(label) for label in labels if isinstance(label, str)}
     return {label: role for label, role in roles.items() if role and role != "value"}
+
+
+def _check_no_change(name: str, values: NDArray[Any]) -> None:
+    pattern = re.compile(f"{change_pattern(name)}", re.IGNORECASE)
+    for line, text in enumerate(map(str, values), 1):
+        if pattern.fullmatch(text.removesuffix(".0")):  # as Arrow prints a whole float
+            raise BadInput(f"the table, row {line}: {why_refused(name, text)}")
 
 
 def _holds_times(column: Any) -> bool:

@@ -1,48 +1,18 @@
 """Change feeds, whose updates and deletions would add up to no state of the table."""
 
-import re
-from collections.abc import Sequence
-
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from farspan.inputs.entries import Where, reject
-
-# The column that a tool adds, and its values on a line that is not a plain new one.
-MARKERS = {
-    # Delta, Iceberg, BigQuery, Snowflake, Hudi, Debezium, Flink, SQL Server, GoldenGate
-    r"_change_type|metadata\$action|_hoodie_operation|__op|_row_?kind|sys_change_operation": (
-        r"[+-]?[ud]|delete.*|update.*|upsert"
-    ),
-    r"op|op_type": r"[+-]?[ud]",  # AWS DMS. Other tables have such a column too, with words in it.
-    r"__\$operation": r"[134]",
-    # A leading underscore or `dbt_` marks a column as a tool's own, and not the table's.
-    r"(_|dbt_)(.*_)?deleted": r"true|t|1",
-    r"(_|dbt_)(.*_)?(active|current)": r"false|f|0",
-    # A version that still holds may end on a day such as 9999-12-31.
-    r"(_|dbt_)(.*_)?(deleted_at|valid_to|end_at)": r"(1\d|20[0-8]).*",
-}
-
-
-def markers_among(names: Sequence[str]) -> list[int]:
-    """The positions of the columns that say what kind of change each line is."""
-    return [at for at, name in enumerate(names) if _changes(name)]
+from farspan.inputs.markers import change_pattern, why_refused
 
 
 def check_no_change(name: str, column: pa.Array, where: Where) -> None:
     """Raise BadInput for the first line that a marker shows to be an update or a deletion."""
     texts = column.cast(pa.large_string())
-    changed = pc.match_substring_regex(texts, f"^({_changes(name)})$", ignore_case=True)
+    changed = pc.match_substring_regex(texts, f"^({change_pattern(name)})$", ignore_case=True)
     reject(
         changed.fill_null(False).to_numpy(zero_copy_only=False),
         where,
-        lambda line: (
-            f"{name} is {texts[line].as_py()!r}, so this is a change feed, whose updated and "
-            "deleted lines would be summed with the others; export the table's present rows, or "
-            "if every line is one of those, leave that column out"
-        ),
+        lambda line: why_refused(name, texts[line].as_py()),
     )
-
-
-def _changes(name: str) -> str | None:
-    return next((MARKERS[each] for each in MARKERS if re.fullmatch(each, name.lower())), None)

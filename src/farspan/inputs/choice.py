@@ -8,9 +8,10 @@ from itertools import combinations, product
 import pyarrow as pa
 
 from farspan.errors import BadInput
-from farspan.inputs.changes import check_no_change, markers_among
+from farspan.inputs.changes import check_no_change
 from farspan.inputs.days import Days, days_of
 from farspan.inputs.entries import Heading, Source, Where
+from farspan.inputs.markers import markers_among
 from farspan.inputs.options import NO_COLUMN, ReadOptions, UsersOnly
 from farspan.inputs.partitions import Partition, check_id
 from farspan.inputs.roles import (

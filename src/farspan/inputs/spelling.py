@@ -18,6 +18,7 @@ REWRITTEN = "is a number as a spreadsheet or float prints it, and would not matc
 INVISIBLE = "has a null, no-break or zero-width character, and would not match one that looks alike"
 DECOMPOSED = "is not in Unicode's composed form (NFC), and would not match one that looks alike"
 WRAPPED = "is wrapped as Python prints bytes or a spreadsheet a formula, unlike the plain one"
+LISTED = "is a printed list, which must be exploded into one line for each user and item"
 NUMBER = r"^[+-]?\d([\d.,' ]*|[eE]\d\d?)$"
 GAP = r"^(?i:na|n/a|nan|null|none|nil|undefined)$"
 ANYWHERE = {
@@ -25,10 +26,11 @@ ANYWHERE = {
     r"^[+-]?\d+([.,]\d+[eE][+-]?|[eE][+-])\d+$": REWRITTEN,  # `12e345` may be hexadecimal
     r"[\x00\x1b\x{a0}\x{200b}\x{202f}\x{feff}]": INVISIBLE,
     r"""^(b'.*'|=".*")$""": WRAPPED,
+    r"""^[\[{]\s*(['"](?s:.*)['"\d]|\d+([,\s]+\d+)+)[\]}]$""": LISTED,
 }
 WHOLE_FLOAT = r"^[+-]?(\d+[.,]0*|\d{1,3}([, ']\d{3})+|\d[eE]\d\d?)$"  # among words, it is a name
 SUSPECT = "|".join([*ANYWHERE, GAP, WHOLE_FLOAT, r"[^\x00-\x{2ff}]"])  # Latin letters are composed
-_OPENS_A_PATTERN = np.isin(np.arange(128), list(b"0123456789+-\\#<(=nN"))
+_OPENS_A_PATTERN = np.isin(np.arange(128), list(b"0123456789+-\\#<(=nN[{"))
 _OPENINGS = ("b'", "undef", "Undef", "UNDEF")
 CODE_BYTES = 8  # names of this length or more are not all equally long by chance
 TOTAL = r"(?i)(grand )?totals?:?|sum|summe|gesamt(ergebnis)?"

@@ -11,7 +11,7 @@ from farspan.rows.batch import Op
 from farspan.rows.commands.base import Change, add_file, check_fresh, keep_newest
 from farspan.rows.commands.upkeep import Drop, Forget
 from farspan.rows.state import KEPT_RECEIPTS, File, Ledger, Segment, State
-from farspan.rows.table import forgotten, labels, losses
+from farspan.rows.table import exports, forgotten, labels, losses
 from farspan.sitelog.table import Entry
 from farspan.steady import Instant
 
@@ -84,6 +84,8 @@ class PutBatch(OneBatch):
     members: list[str]
     archives_seen: int  # that were searched for its id
     bars_seen: int  # that were searched for its keys
+    as_of: date | None = None
+    dated: bool = False  # see `exports.is_dated`
 
     def apply(self, state: State, entry: Entry) -> Receipt | None:
         """None if an erasure, a readmission or an archive has come between."""
@@ -94,6 +96,7 @@ class PutBatch(OneBatch):
             return receipt
         state.check_takes(self.replay)
         ledger.check_in_window(self.day, self.today)
+        exports.check_not_late(ledger, self.op, self.as_of, "leave out as_of")
         check_fresh(state, self.saved.file)
         since_us = self._since_us(ledger)
         now_us = self.when.stamp(ledger, entry)
@@ -107,6 +110,8 @@ class PutBatch(OneBatch):
         enter(ledger, [(add_file(state, self.saved.file), receipt)])
         if self.full_from:
             stop_full_loads(state, ledger, self.day)
+        if self.as_of and self.dated and receipt.rows:
+            exports.note(ledger, self.as_of)
         note_rows(state, ledger, entry, receipt, receipt.rows, self.members)
         return receipt
 

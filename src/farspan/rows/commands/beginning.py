@@ -1,6 +1,6 @@
 """The beginning of a load. A history's days begin together, or are refused together."""
 
-from datetime import date, timedelta
+from datetime import date
 from itertools import pairwise
 
 from msgspec.structs import replace
@@ -21,7 +21,7 @@ from farspan.rows.commands.loads import check_may_commit
 from farspan.rows.legacy import declared
 from farspan.rows.legacy.upgrade import as_correction_of_half_done, note_rerun
 from farspan.rows.state import Ledger, OpenLoad, State
-from farspan.rows.table import corrections, labels
+from farspan.rows.table import corrections, exports, labels
 from farspan.sitelog.table import Entry
 
 MAX_OPEN_LOADS = 1000  # a dataset; one more drops the one that has been idle for longest
@@ -169,8 +169,7 @@ class BeginLoad(_Begin):
             days = corrections.days_of(ledger, request.id, self.today)
             corrections.check_one_form(days, request.id, "with --day-column")
         new.load = replace(new.load, id=request.id or new.load.id, as_of=request.as_of)
-        # A later `as_of` was probably mistyped, and must not stop every load until that day.
-        new.dated = bool(request.as_of and request.as_of <= self.today[1] + timedelta(1))
+        new.dated = exports.is_dated(request.as_of, self.today[1])
         new.any_day, new.numbered = request.any_day, request.numbered
         (load,) = self._begin(state, entry, request, [new], _committed(ledger, request.id))
         if not (load.committed or self.trial):

@@ -10,7 +10,7 @@ from farspan.rows.commands.base import Change, add_file, check_fresh, keep_newes
 from farspan.rows.commands.batches import Saved, When, enter, note_rows, stop_full_loads
 from farspan.rows.legacy import declared
 from farspan.rows.state import Ledger, OpenLoad, Retirement, Staged, State
-from farspan.rows.table import corrections, labels, losses
+from farspan.rows.table import corrections, exports, labels, losses
 from farspan.sitelog.table import Entry
 
 KEPT_LOADS = 100_000
@@ -29,7 +29,13 @@ class StageBatch(Change):
         """False if an erasure or a readmission has come between."""
         ledger, saved = state.ledger(self.dataset), self.saved
         load = find(ledger, self.load_id, self.ticket)
-        if isinstance(load, Load) or self.number in load.staged:
+        if isinstance(load, Load):
+            return True
+        if first := load.staged.get(self.number):
+            if not self._repeats(state, first):
+                raise Conflict(
+                    f"load {self.load_id} of dataset {self.dataset} has other rows in that batch"
+                )
             return True
         if self.bars_seen != len(ledger.bars):
             return False
@@ -39,6 +45,12 @@ class StageBatch(Change):
         load.staged[self.number] = Staged(file, *counts, entry.index, self.new_at_us)
         load.touched_us = entry.time_us
         return True
+
+    def _repeats(self, state: State, first: Staged) -> bool:
+        saved = self.saved
+        if saved.erased_rows != first.erased_rows:  # then the same rows give another file
+            return saved.rows + saved.erased_rows == first.rows + first.erased_rows
+        return saved.file.digest == state.files[first.file].digest
 
 
 class _Commit(Change):
@@ -133,7 +145,7 @@ class _Commit(Change):
         if running.named and load.rows and not (load.day or load.full):
             ledger.newest = Retirement(load.id, load.time_us, load.time_us)
         if load.as_of and running.dated and load.rows:
-            ledger.newest_export = max(load.as_of, ledger.newest_export or load.as_of)
+            exports.note(ledger, load.as_of)
         if running.index_base is not None:
             ledger.index_bases = sorted({*ledger.index_bases, running.index_base})
         for other in ledger.open_loads.values():
@@ -260,14 +272,8 @@ def keys_collide(dataset: str) -> Conflict:
 
 def check_may_commit(ledger: Ledger, running: OpenLoad, revised: bool) -> None:
     """It is asked at the beginning too, so that nobody sends a load in vain."""
-    load, newest = running.load, ledger.newest_export
     (corrections.check_alone if revised else declared.check_alone)(ledger, running)
     if running.collides:
         raise keys_collide(ledger.dataset.name)
-    late = load.as_of and newest and load.as_of < newest
-    if late and load.op == "replace" and not running.any_day:
-        raise Conflict(
-            f"this export of {load.as_of} would replace newer rows of dataset "
-            f"{ledger.dataset.name}, which has that of {newest}; to load it, pass --any-day, and "
-            "then load the later ones again under new ids"
-        )
+    if not running.any_day:
+        exports.check_not_late(ledger, running.load.op, running.load.as_of, "pass --any-day")

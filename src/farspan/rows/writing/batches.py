@@ -7,7 +7,7 @@ from farspan.rows.batch import Batch
 from farspan.rows.commands.batches import PutBatch
 from farspan.rows.state import FOREVER_US
 from farspan.rows.storage.store import Store
-from farspan.rows.table import forgotten
+from farspan.rows.table import exports, forgotten
 from farspan.rows.writing import archives
 from farspan.rows.writing.intake import ATTEMPTS, Intake, Sifter, crowded
 from farspan.sitelog.clock import DATING_US
@@ -30,7 +30,7 @@ class Batches:
     ) -> Receipt:
         """Store and commit rows, which have been checked against the dataset."""
         store, intake, name = self._store, self._intake, dataset.name
-        today, _ = await intake.today.for_load(name, day, DATING_US)
+        today, latest = await intake.today.for_load(name, day, DATING_US)
         sifter, stored = Sifter(store, batch, day or as_of), None
         for _ in range(ATTEMPTS):
             archives_seen = await archives.bring_back(
@@ -59,6 +59,8 @@ class Batches:
                 members=sorted(store.host.log.members()) if full_from else [],
                 archives_seen=archives_seen,
                 bars_seen=len(bars),
+                as_of=None if day else as_of,
+                dated=exports.is_dated(as_of, latest),
             )
             if receipt := await intake.enter(put, Receipt):
                 return receipt
