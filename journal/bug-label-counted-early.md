@@ -12,6 +12,8 @@ or after an idle load was dropped, any other load or any rerun sealed the label 
 which both move the label's time. Code that drops a load does not touch it. Another load stands in for a held one only if it names the same label, and either
 sets the same rows, or is a later full load while the other can no longer commit. A full load used to end the hold of a feed that was still running.
 
+An independent test of the fix found that I had taken every open correction for one that can no longer commit. That of an empty load can.
+
 **Test.** `tests/inputs/test_overlaps.py`, `tests/rows/test_loads.py` and `tests/inputs/test_random_commands.py`.
 
 **Cost.** A dead load without an id, whose files have changed since, now holds its label until `rows seal`, and not just for a day.

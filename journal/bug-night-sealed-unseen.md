@@ -11,7 +11,8 @@
 **Cause.** The test was `os.path.lexists`, which is false after any error, knows no stores, and says nothing about what else the folder holds.
 
 **Fix.** `inputs/nights.py` lists the folder through the file system that `ingest` uses, and lets every error through. A missing night counts as
-empty only if nothing shows another layout: a table's log, a partition, data files without any subfolder, or a name that spells the same day.
+empty only if nothing shows another layout: a table's log, a partition, a name that spells the same day, or data files outside any night's folder.
+My first version looked only one level down, and an independent test of the fix found five layouts that passed it.
 
 Loading the partition `day=NIGHT` by itself was considered, and left out as a guess at which column is meant. Requiring an earlier night's folder
 as proof of the layout would refuse a site whose first nights are empty.

@@ -87,7 +87,8 @@ def dense(rows: list[Row], items: list[str]) -> np.ndarray:
 class Dataset:
     """One dataset's clients, and their record."""
 
-    def __init__(self, site: "Site", name: str, window: bool) -> None:
+    def __init__(self, site: "Site", name: str, window: bool, histories: bool = False) -> None:
+        self.histories, window_days = histories, 65 if histories else 9
         self.site, self.name, self.window, self.client = site, name, window, site.client
         self.random, self.numbers = random.Random(f"{site.seed} {name}"), count()
         self.changes: list[Change] = []
@@ -96,7 +97,7 @@ class Dataset:
         self.readings: list[Callable[[], None]] = []  # checked once their round has ended
         self.items = FIRST_ITEMS
         self.client.rows.create_dataset(
-            name, items=ITEMS[:FIRST_ITEMS], window_days=window * 65 or None
+            name, items=ITEMS[:FIRST_ITEMS], window_days=window * window_days or None
         )
         self.client.jobs.wait_dataset_declared(name)
         self.client.jobs.create_model(ModelSpec(name=name, dataset=name, k=K))
@@ -141,7 +142,7 @@ class Dataset:
             change.op, change.full = "replace", True
         elif kind == "batch":
             change.kind = kind
-        if change.days or (self.window and kind in ("load", "full") and pick([0, 1])):
+        if change.days or (self.histories and kind in ("load", "full") and pick([0, 1])):
             days = self.random.sample(HISTORY_DAYS, pick([2, 3]))
             change.day, change.days = None, {key: pick(days) for key in rows}
         return change
@@ -365,6 +366,7 @@ class Site:
         )
         self.random, self.pool = random.Random(seed), ThreadPoolExecutor(200)
         self.datasets = [Dataset(self, "flat", False), Dataset(self, "days", True)]
+        self.datasets.append(Dataset(self, "histories", True, histories=True))
         self.backups: list[tuple[str, list[Stamp]]] = []
         self.back_up()
 

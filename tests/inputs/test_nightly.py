@@ -65,6 +65,10 @@ def test_a_night_is_empty_if_a_listing_shows_it(tmp_path, anywhere, paths, empty
         ".2027-01-05.tmp/a.csv",
         "2027/01/05/a.csv",
         "eu/2027-01-05/a.csv",
+        "eu/web/2027-01-05/a.csv",
+        "web/2027/01/05/a.csv",
+        "05-01-2027/a.csv",
+        "clicks/year=2027/month=1/day=5/a.csv",
         "clicks/day=2027-01-05/a.csv",
     ],
 )

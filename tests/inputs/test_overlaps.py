@@ -163,3 +163,14 @@ def test_a_label_waits_for_its_load_however_that_ended(site, gate, end):
         assert site.load([("app", "a", 1)], load_id=load_id, seal="night").seal_held
     site.load(LINES, **web)
     assert site.sealed("night").time_us == site.client.loads("d", "web")[0].time_us
+
+
+def test_a_full_load_does_not_stand_in_for_a_late_export_that_may_yet_commit(site, gate):
+    night = {"day": TODAY, "seal": "night"}
+    site.declare(TODAY)
+    site.load([], load_id="app", **night)
+    gate.die_before("commit", site.load, LINES, load_id="app", correct=True, **night)
+    web = [("web", "a", 1)]
+    assert site.load(web, full=True, **night).seal_held
+    site.load(LINES, load_id="app", correct=True, **night)
+    site.check(LINES + web, site.cut(site.sealed("night").time_us))

@@ -378,6 +378,23 @@ def test_reruns_repair_a_merged_file_that_had_a_corrected_load(
     with_dataset(story, window_days=window_days)
 
 
+def test_a_repair_ends_even_if_its_last_load_comes_as_a_correction(with_dataset, monkeypatch):
+    monkeypatch.setattr(compaction, "SMALL_SEGMENTS", 2)
+
+    @with_dataset
+    async def story(site, rows):
+        await run_load(rows, MANY, id="first")
+        await run_load(rows, one("wrong"), id="last")
+        await eventually(lambda: rows.holdings("d").segments == 1)
+        destroy(site, *rows.store.state.files.values())
+        await eventually(lambda: rows.holdings("d").unreadable)
+        await run_load(rows, MANY, id="first")
+        await run_load(rows, one("right"), id="last", correct=True)
+        assert rows.holdings("d").loads_to_send == ["first"]
+        await run_load(rows, MANY, id="first")
+        assert await present(rows) == expected_rows([MANY, one("right")])
+
+
 def test_a_load_is_known_after_its_receipts_are_forgotten(with_dataset, monkeypatch):
     monkeypatch.setattr(batches, "KEPT_RECEIPTS", 3)
 

@@ -36,8 +36,8 @@ def convert_holds(ledger: Ledger) -> None:
 
 
 def drop_stand_ins(state: State, ledger: Ledger, request: LoadSettings, time_us: int) -> None:
-    """A history held its label with an empty load. Its rerun holds the label itself."""
-    pattern = re.escape(request.id or "history") + "@seal[0-9a-f]{6}"
+    """A history held its label with an empty load. A rerun of its id holds it by itself."""
+    pattern = re.escape(request.id or "") + "@seal[0-9a-f]{6}"
     for name in list(ledger.holds.get(request.seal or "", ())):
         if re.fullmatch(pattern, name):
             state.abort(ledger, name)

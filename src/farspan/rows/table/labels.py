@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from farspan.rows.api import Load
 from farspan.rows.state import KEPT_SEALS, Ledger
+from farspan.rows.table.corrections import takes_back
 
 KEPT_HOLDS = 1000  # of one label, which the later ones still hold
 
@@ -54,7 +55,8 @@ def _stands_for(ledger: Ledger, done: Load | None, held: Load) -> bool:
     """It has set the same rows, or it is a later full load and the other can no longer commit."""
     if not done or done.seal != held.seal:
         return False
-    ended = held.corrects or held.id not in ledger.open_loads
+    now_refused = held.corrects and (not held.day or takes_back(ledger.committed.get(held.id)))
+    ended = now_refused or held.id not in ledger.open_loads
     if ended and done.full and held.index < done.index:
         return True
     same = done.op == "replace" and done.has_lines_of(held)

@@ -57,9 +57,9 @@ def to_send(state: State, ledger: Ledger, lost: Collection[str]) -> tuple[list[R
     digests = {_key_of_file(state, ledger, name): name for name in lost}
     wanted = [r for r in ledger.receipts.values() if _key(r) in digests]
     merged = groups(state, ledger, set(lost) - {digests[_key(r)] for r in wanted})
-    wanted += [
-        r for group in merged for r in group.receipts or () if r.batch_id not in ledger.resent
-    ]
+    for receipts in (group.receipts or [] for group in merged):
+        # Only a batch completes a group, also if a correction has made its last one needless.
+        wanted += [r for r in receipts if r.batch_id not in ledger.resent] or receipts[-1:]
     possible = {each for each in wanted if _can_be_sent(ledger, each)}
     enough = len(possible) == len(set(wanted)) and all(e.receipts is not None for e in merged)
     return sorted(possible, key=lambda each: (each.index, each.day, each.buckets)), enough
