@@ -113,8 +113,6 @@ def budget_was_used_up(facts: Facts, job: str) -> bool:
         if renewal.end_s < start_s and not renewal.error:
             renewed_s[renewal.site] = renewal.start_s
     since_s = min(renewed_s.values())
-    if facts.disturbed(since_s, end_s):  # a site that lost its books has lost its renewals too
-        since_s = 0.0
     shown = {c.manifest.job: c.manifest.solution.quality.exposure for c in facts.record.of(Content)}
     paid = 0.0  # on both datasets, which share a ledger
     for other, plan in facts.plans.items():
@@ -125,19 +123,6 @@ def budget_was_used_up(facts: Facts, job: str) -> bool:
     return LEAST_USED_UP * limit <= spent <= 1.005 * paid  # it is stated to three digits
 
 
-def _most_spent(facts: Facts, site: str, reading: Exposure) -> float:
-    """Its limit. A site that lost its books, and so its renewals, owes all earlier jobs again."""
-    renewals = [each for each in facts.record.of(Renew) if each.site == site]
-    done = (each.start_s for each in renewals if each.end_s < reading.start_s and not each.error)
-    renewed_s, owed = max(done, default=0), 0.0
-    shown = {c.manifest.job: c.manifest.solution.quality.exposure for c in facts.record.of(Content)}
-    for disaster in facts.disasters(site):
-        if renewed_s < disaster.end_s and disaster.struck_s < reading.end_s:
-            jobs = (job for job in facts.plans if facts.job_spans[job][0] < disaster.end_s)
-            owed = max(owed, sum(shown.get(job) or facts.plans[job].allowance.most for job in jobs))
-    return max(reading.standings[site].limit, owed)
-
-
 def exposure_is_kept(facts: Facts) -> Findings:
     """A site pays for every version, within its limit, and only its admin gives any of it back.
 
@@ -146,7 +131,7 @@ def exposure_is_kept(facts: Facts) -> Findings:
     readings = [each for each in facts.record.of(Exposure) if not each.error]
     for reading in readings:
         for site, standing in reading.standings.items():
-            if standing.spent > _most_spent(facts, site, reading) * SLACK:
+            if standing.spent > standing.limit * SLACK:
                 yield f"{site} has spent {standing.spent} of {standing.limit}"
     settled = [each for each in readings if not facts.disturbed(each.start_s, each.end_s)]
     for reading in settled:

@@ -85,11 +85,11 @@ class Nights:
             elif kind == "made anew":
                 self._make_anew()
             jobs, first = workload.clients[site].jobs, f"{self._name}-n{self._night}"
-            night.k, night.job = (
-                self._model.k,
-                insist("an id", lambda: jobs.renewal(request, first)),
-            )
-            workload.wave([(site, request, None)], [night.job])
+            night.k = self._model.k
+            for _ in range(2):  # again, if the budget had to be renewed
+                night.job = insist("an id", lambda: jobs.renewal(request, first))
+                if not workload.wave([(site, request, None)], [night.job]):
+                    break
             night.latest = self._latest()
 
     def _make_anew(self) -> None:
@@ -99,7 +99,7 @@ class Nights:
         self._workload.read_budgets()
         insist("a deletion", lambda: [self._workload.clients[home].jobs.delete_model(self._name)])
         self._model = replace(self._model, k=self._model.k % 3 + 2)
-        self._workload.renew_budgets()  # its first job is cold, and the other dataset shares them
+        self._workload.read_budgets()
         self._declare(home)
 
     def _declare(self, home: str) -> None:

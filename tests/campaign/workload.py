@@ -331,8 +331,8 @@ class Workload:
 
     def wave(
         self, plans: Sequence[tuple[str, JobRequest, float | None]], jobs: list[str] | None = None
-    ) -> None:
-        """Run jobs together. If one finds a budget used up, the admins then renew them."""
+    ) -> bool:
+        """Run jobs together. Returns whether one found a budget used up, which is then renewed."""
         count = self._count_link_bytes
         with self._record.during(Wave(jobs=jobs or [self._job_id() for _ in plans])) as wave:
             before = count() if count else 0
@@ -340,8 +340,9 @@ class Workload:
                 list(pool.map(self._run_job, wave.jobs, *zip(*plans, strict=True)))
             wave.link_bytes = count() - before if count else None
         polls = (poll for poll in self._record.of(Poll) if poll.job in wave.jobs and poll.status)
-        if any(NO_ROOM in (poll.status.reason or "") for poll in polls):
+        if used_up := any(NO_ROOM in (poll.status.reason or "") for poll in polls):
             self.renew_budgets()
+        return used_up
 
     def _run_job(self, job: str, site: str, request: JobRequest, cancel_s: float | None) -> None:
         self._begun_s.setdefault(job, time.monotonic())

@@ -1,10 +1,14 @@
 """A site that loses its books pays again for what still counted, and for nothing else."""
 
+import copy
+from collections import defaultdict
 from datetime import date, timedelta
+from unittest.mock import MagicMock
 
 import pytest
 
-from farspan.exposure.books import Books, Witnessed
+from farspan.backup.later import keep_spent
+from farspan.exposure.books import NO_DAY, Books, Witnessed
 from farspan.exposure.ledger import Window
 from farspan.specs import SolverSettings
 from tests.exposure.test_books import OPEN, Site
@@ -24,7 +28,6 @@ async def cold_job(stage, seed):
 
 
 @on_stage()
-@pytest.mark.xfail(strict=True, reason="no site gives a statement back yet")
 @pytest.mark.parametrize("backed_up", [False, True], ids=["wiped", "restored"])
 async def test_a_renewal_and_a_separation_outlast_the_site_s_books(stage, backed_up):
     stage.script.pays = True
@@ -113,3 +116,18 @@ async def test_a_job_that_two_sites_date_differently_counts_once(stage, lost):
     seen = (await budget.testify())["d"]
     assert sum(seen.exposure.values()) == sum(seen.mu_squared.values()) == 3
     assert budget.standing("d").spent == 3 * lost
+
+
+def test_a_statement_forgives_no_job_that_is_too_old_to_be_listed():
+    unaware = Books.new().statement(False)
+    assert wiped(Witnessed({NO_DAY: 4.0}, 0, 0.0, statement=unaware)).spent() == 4
+
+
+def test_a_later_backup_gives_its_renewal_to_an_earlier_one():
+    own, restored = Site(), Site()
+    own.run(False)
+    restored.state.update(copy.deepcopy(own.state))
+    own.renewal()()
+    since = own.run(False)
+    keep_spent(*(defaultdict(MagicMock, exposure=site.state) for site in (restored, own)))
+    assert restored.spent() == pytest.approx(since)

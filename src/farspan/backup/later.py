@@ -19,7 +19,10 @@ States = dict[str, Any]
 def keep_spent(restored: States, later: States) -> None:
     """Take in the exposure, revocations and others' notes of a later backup, or the empty site."""
     for dataset, books in later["exposure"].items():
-        restored["exposure"].setdefault(dataset, Books.new()).learn(books.testify(), lost=True)
+        own = restored["exposure"].setdefault(dataset, Books.new())
+        own.learn(own.on_own_days(books.testify()), lost=True)
+        if books.revision > own.revision:
+            own.take_back(books.statement(with_unseen=False))
     restored["revoked"].update(later["revoked"])
     restored["erasure_notes"].take_in(later["erasure_notes"])
 

@@ -14,6 +14,7 @@ from farspan.specs import Allowance, ModelSpec, SolverSettings
 KEPT_BILLS = 64  # the repeat of an older job pays again
 KEPT_JOBS = 4096  # a loss of older ones is judged by the sums alone
 DIGEST_BYTES = 16
+_ROUNDING = 1e-9  # of a sum
 NO_DAY = date.max  # the rows of a dataset without a window never leave
 
 ByDay = dict[date, float]
@@ -63,7 +64,8 @@ class Balance(Struct, frozen=True):
     """What counted at a site, of all that some jobs had spent."""
 
     counted: ByDay
-    jobs: ByJob
+    spent: float
+    jobs: ByJob  # the recent part of `spent`
 
 
 class Statement(Struct, frozen=True):
@@ -169,16 +171,19 @@ class Account(Struct):
 
     def balance(self, with_unseen: bool) -> Balance:
         counted = {day: paid - self.forgiven.get(day, 0.0) for day, paid in self.paid.items()}
-        jobs = self.seen()[1] if with_unseen else dict(self.jobs)
-        return Balance({day: amount for day, amount in counted.items() if amount > 0}, jobs)
+        sums, jobs = self.seen() if with_unseen else (self.witnessed, dict(self.jobs))
+        spent = max(math.fsum(sums.values()), math.fsum(amount for _, amount in jobs.values()))
+        return Balance({day: amount for day, amount in counted.items() if amount > 0}, spent, jobs)
 
     def resume_from(self, balance: Balance, ahead_days: int) -> bool:
         """Count only an earlier balance and the jobs since. Returns whether that is any less."""
-        if len(self.jobs) >= KEPT_JOBS and balance.jobs.keys().isdisjoint(self.jobs):
-            return False  # some of the jobs since are no longer known
-        counted = dict(balance.counted)
+        counted, unnamed = dict(balance.counted), math.fsum(self.witnessed.values()) - balance.spent
         for key, (day, amount) in _beyond(self.jobs, balance.jobs).items():
-            _add(counted, _later(day, ahead_days), amount - balance.jobs.get(key, (day, 0.0))[1])
+            more = amount - balance.jobs.get(key, (day, 0.0))[1]
+            _add(counted, _later(day, ahead_days), more)
+            unnamed -= more
+        if unnamed > _ROUNDING * balance.spent:  # of jobs that are too old to be listed
+            _add(counted, _later(max(self.witnessed), ahead_days), unnamed)
         if math.fsum(counted.values()) >= math.fsum(self.balance(False).counted.values()):
             return False
         for day in sorted(self.paid | counted):

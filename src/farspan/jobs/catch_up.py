@@ -44,7 +44,7 @@ class CatchingUp:
         self._copying = asyncio.Lock()  # so that only one site sends each catalogue
         site.serve(STANDING, self._standing)
         site.serve(INVENTORY, self._inventory)
-        site.serve(EXPOSURE, lambda _peer, _request: site.engine.budget.testify())
+        site.serve(EXPOSURE, lambda peer, _request: site.engine.budget.testify(peer))
         site.serve(FINISHED, self._finished)
         site.serve(PIECE, lambda _peer, request: site.rows.export(*request))
         site.host.log.while_leader("jobs.catch_up", self._run)
