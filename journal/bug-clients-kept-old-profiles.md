@@ -6,7 +6,9 @@
 
 **Cause.** A connection read its profile once.
 
-**Fix.** When it is refused, or reaches no node, a connection reads the file again. If that holds another profile of the same site, the request is repeated with it. This also covers profiles that expired or were revoked, and new addresses.
+**Fix.** When it is refused, or reaches no node, a connection reads the file again. If that holds other keys, and shares an authority with the old profile, the request is repeated with them. This also covers profiles that expired or were revoked.
+
+**What failed.** The first fix compared only the site's name, and took up the addresses too. An independent test replaced the file with a staging deployment's, and a running loader sent its rows there.
 
 **Test.** `test_a_running_client_takes_up_its_new_profile` in `tests/transport/test_changing_keys.py`.
 

@@ -11,6 +11,7 @@ from farspan.config import load_node
 from farspan.errors import BadInput, Forbidden, Unavailable
 from farspan.transport.http import caller, json_response
 from farspan.transport.identity import Identity
+from tests.support.keys import Layout
 from tests.transport.servers import running
 from tests.transport.test_identity import der, layout  # noqa: F401
 
@@ -44,6 +45,22 @@ def test_a_running_client_takes_up_its_new_profile(layout, change):  # noqa: F81
                 await ask(connection)
             authority.issue_profile(profile, "reader", ["reader"])
             assert await ask(connection) == authority.holder(profile).serial != old
+
+    with Connection(profile) as connection:
+        asyncio.run(main(connection))
+
+
+def test_a_running_client_ignores_the_profile_of_another_site_of_that_name(layout):  # noqa: F811
+    other, profile = Layout(layout.folder / "staging"), layout.profile("a")
+
+    async def main(connection):
+        async with running(other, serve_serial):
+            serial = layout.authority("a").holder(profile).serial
+            profile.write_bytes(other.profile("a").read_bytes())
+            with pytest.raises(Unavailable):
+                await ask(connection)
+            async with running(layout, serve_serial):
+                assert await ask(connection) == serial
 
     with Connection(profile) as connection:
         asyncio.run(main(connection))

@@ -3,6 +3,7 @@
 import itertools
 import os
 import queue
+import re
 import secrets
 import ssl
 import threading
@@ -60,6 +61,7 @@ class Connection:
         if not profile:
             raise BadInput(f"no profile: pass --profile FILE or set {PROFILE_VARIABLE}")
         self.profile = Path(profile)
+        self._file = self.profile.absolute()
         self._settings = settings = read_file(self.profile, Profile)
         self.site = settings.site
         self.addresses = settings.addresses
@@ -156,12 +158,12 @@ class Connection:
         self.close()
 
     def _is_reissued(self, used: Profile) -> bool:
-        """Whether the file has another profile of the site by now, which is then taken up."""
+        """Whether the file has other keys for this site by now, which are then taken up."""
         with suppress(BadInput, Forbidden):
-            settings = read_file(self.profile, Profile)
-            if settings != self._settings and settings.site == self.site:
-                old, self._links = self._links, Links(self.profile, settings)
-                self._settings, self.addresses = settings, settings.addresses
+            settings = read_file(self._file, Profile)
+            if settings != self._settings and _authorities(settings) & _authorities(used):
+                old, self._links = self._links, Links(self._file, settings)
+                self._settings = settings
                 old.close()
         return self._settings != used
 
@@ -245,6 +247,11 @@ class Connection:
             AVOID_SILENT_S if silent else AVOID_BUSY_S
         )
         return error
+
+
+def _authorities(profile: Profile) -> set[str]:
+    """These tell a site from another of its name. One that is being replaced is still listed."""
+    return set(re.findall("BEGINCERTIFICATE-+([^-]+)", "".join(profile.authority.split())))
 
 
 def _attempts(request: Request) -> Iterator[Request]:
