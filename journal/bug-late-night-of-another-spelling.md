@@ -12,5 +12,6 @@ without files is saved as an empty load. Its late export is then a correction, w
 
 **Test.** `tests/inputs/test_nightly.py`.
 
-**Cost.** Nights named with the day or the month first must be renamed, or need `--any-day`. If `nightly` never ran for a night whose name
+**Cost.** A night that an earlier release loaded gets its date only when it is run again.
+Nights named with the day or the month first must be renamed, or need `--any-day`. If `nightly` never ran for a night whose name
 gives no earlier day than the last one's, nothing tells that it is late.

@@ -31,8 +31,8 @@ All 30,966 random entries that 0.7.0 had applied in a recorded test gave the sam
 
 `tests/inputs/test_random_commands.py` passes with 23 seeds, with and without a window. Five of its six default cases fail on 0.7.0.
 
-`python -m tests.campaign.races --seed 0 --restores 2` now has histories too. With 43 faults and two restores, it committed 16 histories, 5 full ones and
-8 corrections of them, and replayed 7. Its 65 versions, 274 lookups and 62 folders of scores all matched the plain dictionary.
+`python -m tests.campaign.races --seed 0 --restores 2` now has a third dataset, with histories. Under 43 faults and two restores, it committed 15 histories, 6 full ones and
+8 corrections of them, and replayed 3. Its 83 versions, 375 lookups and 94 folders of scores all matched the plain dictionary.
 
 ## Cost
 

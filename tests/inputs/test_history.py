@@ -258,3 +258,12 @@ def test_a_rerun_finishes_a_history_that_an_earlier_loader_left_half_saved(site,
     site.load(first, op="add", load_id=f"h@{ago(5)}", day=ago(5))
     assert not load(site, history(LINES), op="add", load_id="h", seal="all").seal_held
     site.check(KEPT, site.cut(site.sealed("all").time_us))
+
+
+def test_finishing_such_a_history_is_no_correction_of_its_other_days(site):
+    site.declare(TODAY)
+    site.load([("old", "a", 1)], day=TODAY)
+    site.load([("u", "a", 1)], load_id=f"h@{ago(1)}", day=ago(1), full=True)
+    lines = history([("u", "a", 1, ago(1)), ("u", "b", 1, TODAY)])
+    load(site, lines, load_id="h", seal="h", full=True, correct=True)
+    site.check([("u", "a", 1), ("u", "b", 1)])

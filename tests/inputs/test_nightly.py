@@ -139,3 +139,11 @@ def test_a_night_that_was_empty_is_late_whatever_its_name(site, tmp_path, first,
     with pytest.raises(Conflict, match="have followed it"):
         run_night(site, tmp_path, first, [("ann", "a", 2)])
     site.check(later)
+
+
+def test_a_rerun_dates_a_night_that_an_earlier_release_left_undated(site, tmp_path):
+    site.declare()
+    site.load(later := [("ann", "a", 9)], load_id="20260106")
+    run_night(site, tmp_path, "20260106", later)
+    with pytest.raises(Conflict, match="would replace newer rows"):
+        run_night(site, tmp_path, "20260105", [("ann", "a", 2)])

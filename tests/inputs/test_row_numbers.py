@@ -57,3 +57,24 @@ def test_other_options_say_what_is_meant(site):
     load(site, 3, 40, day=TODAY, full=True)
     load(site, 3, 500, day=TODAY, load_id="more", op="add")
     site.check(lines(3, 541))
+
+
+def test_only_the_last_matrix_with_those_keys_vouches_for_another(site):
+    site.declare()
+    load(site, 4, 1), load(site, 3, 2, load_id="south", key_prefix="south-")
+    with pytest.raises(Conflict, match="--same-users"):
+        load(site, 3, 3, load_id="south", correct=True)
+    load(site, 3, 4, full=True)
+    with pytest.raises(Conflict, match="--same-users"):
+        load(site, 4, 1)
+    site.check(lines(3, 4))
+
+
+def test_an_export_of_a_later_date_has_the_same_users(site):
+    site.declare()
+    load(site, 3, 1, as_of=YESTERDAY)
+    for options in {"as_of": YESTERDAY}, {"as_of": TODAY, "same_users": False}:
+        with pytest.raises(Conflict, match="--same-users"):
+            load(site, 3, 2, **options)
+    load(site, 3, 2, as_of=TODAY)
+    site.check(lines(3, 2))

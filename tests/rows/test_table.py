@@ -26,6 +26,7 @@ from farspan.rows.commands.loads import (
     DropIdleLoads,
     SetReplaying,
     StageBatch,
+    for_restore,
 )
 from farspan.rows.commands.upkeep import Drop, Forget, Mark
 from farspan.rows.legacy.upgrade import Upgrade
@@ -230,3 +231,11 @@ def test_random_entries_match_the_model(seed, window_days, revised_from):
             break
         run.random.choices([*steps, run.lose_a_staged_file], [8, 8, 4, 3, 1, 1, 0.5, 0.5])[0]()
     assert kinds <= run.seen
+
+
+def test_a_load_that_is_open_in_an_earlier_release_s_backup_holds_its_label():
+    run = Run(0, None, math.inf)
+    request = LoadRequest(op="add", content="0" * 16, bounds=[BUCKETS], columns=3, id="a", seal="n")
+    run.enter(BeginLoad("d", 0, request, "1", (TODAY, TODAY)))
+    for_restore(run.state)
+    assert run.ledger.holder_of("n") == "a" and not run.ledger.open_loads

@@ -107,7 +107,7 @@ def ingest_files(
             seal=seal,
             replay=replay,
             key_prefix=key_prefix,
-            same_users=same_users,
+            same_users=same_users or None,
             options=reading,
             unknown_items=unknown_items,
         )

@@ -69,7 +69,7 @@ class Run(Struct, frozen=True, kw_only=True):
     seal: str | None = None
     replay: bool = False
     unknown_items: UnknownItems = "refuse"
-    same_users: bool = False
+    same_users: bool | None = None
     seen_index: int | None = None  # as in `LoadRequest`
 
     def __post_init__(self) -> None:
@@ -117,7 +117,7 @@ def ingest(
     seal: str | None = None,
     replay: bool = False,
     key_prefix: str = "",
-    same_users: bool = False,
+    same_users: bool | None = None,
     options: ReadOptions = ReadOptions(),  # noqa: B008
     unknown_items: UnknownItems = "refuse",
     on_reading: Callable[[str], None] = lambda reading: None,
@@ -140,7 +140,8 @@ def ingest(
     the rows that it lacks are gone: from that day, if it has one.
 
     A matrix's keys are `key_prefix` and its row numbers. It replaces stored rows with those keys
-    only if `same_users` says that they are of the same users.
+    only if `same_users` says that they are of the same users. By default, they are if they come
+    from a matrix with another `as_of`.
 
     Erased keys are left out, unless they were readmitted from `day` or `as_of`, or from before it.
 

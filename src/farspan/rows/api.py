@@ -126,7 +126,8 @@ class RowNumbers(Spec, frozen=True, kw_only=True):
 
     rows: Annotated[int, Meta(ge=1, le=2**62)]
     prefix: Annotated[str, Meta(max_length=MAX_TEXT_BYTES)] = ""
-    same_users: bool = False  # stored rows with these keys are of the same users
+    # Whether stored rows with these keys are its users'. None: if their export had another date.
+    same_users: bool | None = None
 
 
 class LoadRequest(LoadSettings, frozen=True, kw_only=True):
@@ -179,6 +180,7 @@ class Load(Struct, frozen=True, kw_only=True):
     entries: int = 0
     erased_rows: int = 0  # that it left out, since their keys are erased
     checksum: str = ""
+    row_prefix: str | None = None  # of its keys, if those are a matrix's row numbers
     history: str | None = None  # the id of the history that it is a day of, and commits with
 
     @property

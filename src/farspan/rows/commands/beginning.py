@@ -89,7 +89,7 @@ class _Begin(Change):
         if not new:
             return earlier if self.trial else self._rerun(state, entry, earlier, running, overtaken)
         for each in new:
-            if before := answers.get(each.load.id) or _lacked_day(earlier, request):
+            if before := answers.get(each.load.id) or _lacked_day(ledger, earlier, request):
                 corrections.check_declared(ledger, before, each.load, request.correct)
                 each.load = replace(each.load, corrects=True)
                 each.corrects_us = before.time_us if each.load.history else 0
@@ -170,10 +170,15 @@ class BeginLoad(_Begin):
             corrections.check_one_form(days, request.id, "with --day-column")
         new.load = replace(new.load, id=request.id or new.load.id, as_of=request.as_of)
         new.dated = exports.is_dated(request.as_of, self.today[1])
+        if request.numbered:
+            new.load = replace(new.load, row_prefix=request.numbered.prefix)
         new.any_day, new.numbered = request.any_day, request.numbered
         (load,) = self._begin(state, entry, request, [new], _committed(ledger, request.id))
         if not (load.committed or self.trial):
             note_rerun(ledger, self.request.id, load.id)
+        dates_it = self.revised and load.rows and not load.as_of and not self.trial
+        if dates_it and request.as_of and new.dated:  # its first run gave no date
+            exports.note(ledger, request.as_of)
         return load
 
 
@@ -216,12 +221,14 @@ def _repeats(before: Load | None, load: Load) -> bool:
     return before is not None and before.has_lines_of(load) and before.full >= load.full
 
 
-def _lacked_day(earlier: list[Load], request: LoadSettings) -> Load | None:
+def _lacked_day(ledger: Ledger, earlier: list[Load], request: LoadSettings) -> Load | None:
     """What a day corrects that its history did not have: the first day that was saved.
 
-    Earlier releases committed day by day, so a plain rerun may finish a history of theirs.
+    Earlier releases committed day by day. A history of theirs may be only half saved, and then a
+    rerun finishes it. That is assumed without `correct`, or if its label was never sealed.
     """
-    whole = (load for load in earlier if load.history or request.correct)
+    finishes = not request.correct or (request.seal and request.seal not in ledger.seals)
+    whole = (load for load in earlier if load.history or not finishes)
     return min(whole, key=lambda load: load.time_us, default=None)
 
 

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from msgspec.structs import replace
 
 from farspan.errors import BadInput, Conflict
-from farspan.rows.api import Load, Receipt
+from farspan.rows.api import Load, LoadRequest, Receipt, RowNumbers
 from farspan.rows.commands.base import Change, add_file, check_fresh, keep_newest
 from farspan.rows.commands.batches import Saved, When, enter, note_rows, stop_full_loads
 from farspan.rows.legacy import declared
@@ -149,7 +149,7 @@ class _Commit(Change):
         if running.index_base is not None:
             ledger.index_bases = sorted({*ledger.index_bases, running.index_base})
         for other in ledger.open_loads.values():
-            other.collides |= _takes_keys_of(running, other)
+            other.collides |= _takes_keys_of(load, other)
 
 
 class CommitLoad(_Commit):
@@ -208,13 +208,15 @@ class SetReplaying(Change):
 
     def apply(self, state: State, entry: Entry) -> None:
         if self.replaying:
-            for_restore(state)
+            for_restore(state, revised=False)
         state.replaying = self.replaying
 
 
-def for_restore(state: State) -> None:
+def for_restore(state: State, revised: bool = True) -> None:
     """Stop the loaders that outlive a restore, and take only loads that repeat lost ones."""
     for ledger in state.ledgers.values():
+        if revised:
+            declared.convert_holds(ledger)
         for each in ledger.last_touched():
             state.abandon(ledger, each.load.id)
     state.replaying = True
@@ -253,13 +255,22 @@ def _counted(running: OpenLoad, time_us: int) -> Load:
     )
 
 
-def _takes_keys_of(done: OpenLoad, other: OpenLoad) -> bool:
+def _takes_keys_of(done: Load, other: OpenLoad) -> bool:
     """Whether both are matrices, and the other would now replace rows without having said so."""
-    if not (done.numbered and other.numbered) or other.numbered.same_users:
+    its, numbered = other.load, other.numbered
+    if not numbered or (done.row_prefix, done.day) != (numbered.prefix, its.day):
         return False
-    load, its = done.load, other.load
-    same_keys = (done.numbered.prefix, load.day) == (other.numbered.prefix, its.day)
-    return same_keys and its.op == "replace" and not (its.full or its.has_lines_of(load))
+    return not may_replace(its, numbered, done)
+
+
+def may_replace(matrix: Load | LoadRequest, numbered: RowNumbers, last: Load | None) -> bool:
+    """Whether its caller has said what happens to the rows that the `last` matrix gave its keys."""
+    if numbered.same_users or matrix.full or matrix.op == "add":
+        return True
+    if not last:
+        return False
+    is_next_export = len({last.as_of, matrix.as_of} - {None}) == 2 and numbered.same_users is None
+    return is_next_export or last.id == matrix.id or last.has_lines_of(matrix)
 
 
 def keys_collide(dataset: str) -> Conflict:

@@ -4,11 +4,11 @@ from datetime import date
 
 import numpy as np
 
-from farspan.rows.api import LoadRequest
-from farspan.rows.commands.loads import RefuseCorrection, keys_collide
+from farspan.rows.api import LoadRequest, RowNumbers
+from farspan.rows.commands.loads import RefuseCorrection, keys_collide, may_replace
 from farspan.rows.reading.shards import Shards
 from farspan.rows.segments.segment import hash_keys
-from farspan.rows.state import FOREVER_US, OpenLoad, Segment, State
+from farspan.rows.state import FOREVER_US, Ledger, OpenLoad, Segment, State
 from farspan.rows.storage.store import Store
 from farspan.rows.table import corrections, retention
 from farspan.rows.texts import Texts
@@ -27,11 +27,10 @@ class Collisions:
         Two matrices always share their first keys, so it reads a few pages and not the dataset.
         """
         numbered = request.numbered
-        if not numbered or numbered.same_users or request.full or request.op == "add":
+        if not numbered or may_replace(request, numbered, None):
             return
         await self._store.host.log.sync()
-        loads = self._store.state.ledger(dataset).committed.values()
-        if any(e.has_lines_of(request) or (e.id == request.id and e.rows) for e in loads):
+        if _is_declared(self._store.state.ledger(dataset), request, numbered):
             return
         rows = range(numbered.rows)
         numbers = {*rows[:PROBED_ROWS], *rows[:: len(rows) // PROBED_ROWS + 1], rows[-1]}
@@ -63,3 +62,19 @@ class Collisions:
 
         parts = await self._shards.versions_in(now, low, high, hashes, of_the_day)
         return any(len(part.rows) for part in parts)
+
+
+def _is_declared(ledger: Ledger, request: LoadRequest, numbered: RowNumbers) -> bool:
+    """Whether a matrix's id decides what happens, or it may follow the last one with its keys."""
+    own = ledger.committed.get(request.id or "")
+    if own and (own.has_lines_of(request) or not request.correct):
+        return True
+    for load in reversed(ledger.committed.values()):
+        if load.rows and load.day == request.day:
+            has_keys = load.row_prefix == numbered.prefix
+            # Earlier releases recorded neither a checksum nor a prefix.
+            if (has_keys or not load.checksum) and may_replace(request, numbered, load):
+                return True
+            if has_keys or load.full:
+                break
+    return False
