@@ -3,6 +3,8 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
+from contextvars import Context, copy_context
+from functools import partial
 
 from farspan.errors import Forbidden, Unavailable
 from farspan.failpoints import failpoint
@@ -40,6 +42,7 @@ class JobRunner:
         self._calendar = Calendar(site)
         Statements(site)
         self._tasks: asyncio.TaskGroup | None = None
+        self._duty = Context()  # binds a job's commands to the term, whoever starts the job
         self.participants: dict[str, Participant] = {}
         self.deciders: dict[str, Decider] = {}
         site.serve(DIRECT, self._follow, last_word=True)
@@ -57,12 +60,14 @@ class JobRunner:
                 participant = self.participants[name] = Participant(site, self._history, name)
                 if job.definition.home == site.name:
                     self.deciders[name] = Decider(site, name, participant, self._calendar)
-                self._tasks.create_task(self._run_job(name))
+                self._tasks.create_task(self._run_job(name), context=self._duty.copy())
         site.changed.fire()
 
     async def _run(self) -> None:
+        self._duty = copy_context()
         try:
             async with asyncio.TaskGroup() as self._tasks:
+                self._tasks.create_task(self._release_stray_cuts())
                 try:
                     while True:
                         self.start_new_jobs()
@@ -72,6 +77,12 @@ class JobRunner:
         finally:
             self.participants.clear()
             self.deciders.clear()
+
+    async def _release_stray_cuts(self) -> None:
+        """Earlier releases could log a cut after its job had ended, and it kept days for good."""
+        site = self._site
+        for name in site.rows.store.state.pins.keys() - site.state.open.keys():
+            await _persist(name, partial(site.rows.release, name))
 
     async def _run_job(self, name: str) -> None:
         async with asyncio.TaskGroup() as tasks:

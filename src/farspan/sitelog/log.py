@@ -22,7 +22,7 @@ from farspan.sitelog.machine import ATTEMPTS
 from farspan.sitelog.messages import AddNode, Change, DrainNode, RemoveNode, SetCopies, SetZone
 from farspan.sitelog.quorum import QuorumReads
 from farspan.sitelog.replica import Replica
-from farspan.sitelog.requests import Requests
+from farspan.sitelog.requests import Requests, on_duty
 from farspan.sitelog.table import PROPOSE_TIMEOUT_S, Command, Entry, Outcome, State, Table
 from farspan.supervisor import Loop, Supervisor
 from farspan.transport import attempts
@@ -420,10 +420,11 @@ class SiteLog:
         while True:
             await self.until(self._term_in_office)
             term = self._term_in_office()
-            task = asyncio.create_task(self._supervisor.run(name, duty))
-            try:
-                while self._term_in_office() == term:
-                    await self.changed()
-            finally:
-                task.cancel()
-                await asyncio.gather(task, return_exceptions=True)
+            with on_duty(self.term):
+                task = asyncio.create_task(self._supervisor.run(name, duty))
+                try:
+                    while self._term_in_office() == term:
+                        await self.changed()
+                finally:
+                    task.cancel()
+                    await asyncio.gather(task, return_exceptions=True)

@@ -1,7 +1,9 @@
 """Requests that only the leader can serve, made from any node and repeated after a failover."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
 from typing import Any, TypeVar
 
 from msgspec import Struct
@@ -45,6 +47,22 @@ CHANGE: Method[tuple[int, Change], Done] = Method(
     f"sitelog.{FORMAT}.change", tuple[int, Change], Done
 )
 
+# A list, since tasks that a duty starts inherit it, and may outlive the duty.
+_duty_terms: ContextVar[list[int]] = ContextVar("duty")
+
+
+@contextmanager
+def on_duty(term: int) -> Iterator[None]:
+    """What is proposed within it can be logged only in that term.
+
+    A deposed leader's command could otherwise land after its successor has finished the work.
+    """
+    _duty_terms.set(held := [term])
+    try:
+        yield
+    finally:
+        held.clear()
+
 
 class Requests:
     def __init__(self, replica: Replica, rpc: Rpc, now_us: Callable[[], int]) -> None:
@@ -80,6 +98,8 @@ class Requests:
             async with asyncio.timeout(timeout_s):
                 while True:
                     await replica.changed.until(lambda: replica.core.leader)
+                    if any(term != replica.core.term for term in _duty_terms.get([])):
+                        raise self._deposed()
                     try:
                         return await self._attempt(method, body)
                     except TimeoutError:
