@@ -265,6 +265,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A model with k = 1,024 never got a second version](bug-second-job-at-the-largest-k.md)
 - [Kept tiles failed jobs, and made nodes unready, once a dataset gained an item](bug-tiles-of-another-width.md)
 - [A restored site paid again for jobs that no longer counted](bug-restored-site-paid-again.md)
+- [A deposed leader's cut stopped a window's expiry for good](bug-cut-of-a-deposed-leader.md)
+- [Why a restarted site still waits for every keeper](restart-without-a-keeper.md)
 
 </details>
 
