@@ -287,3 +287,4 @@ and the old limit stays as an expected failure.
 | `rows/test_counts.py` | The old test spoilt a holder's cache of listings, with one shard and with four. Today's cache is of page tables, and a new test spoils that, with one shard and with four. Shortening the answer itself after its checksum has passed is noticed only for whole files: with four shards, 98 of 99 rows came. No fault of a disk or link can do that. |
 | `campaign/test_private_campaign.py` | [Two tests of the checker](bug-checker-tests-needed-luck.md) no longer depend on which jobs commit. |
 | `test_fit.py` | The limit of 32,000 bytes outside jobs covers the second before the cutoff again. Only the small calls by which starting sites poll each other are left out of that second. |
+| `node/test_deployment.py` | Its holder of the old certificate shared the file that is issued again, and a client now rereads that. It gets a copy, and must be locked out as before. A client of the replaced file must also go on working. |

@@ -202,13 +202,15 @@ def test_credentials_are_revoked_and_rotated_on_a_running_site(site):
         site.wait_until(lambda: accepted(bob) == 0)
     assert site.operate("credentials", "revoked")[0]["by"] == "ada"
 
-    with Connection(site.admin) as old:
+    (kept := site.folder / "old.toml").write_bytes(site.admin.read_bytes())
+    with Connection(kept) as old, Connection(site.admin) as running:
         site.run("credentials", "rotate-authority", site.config, "eu")
         site.issue("ada", "admin", site.admin)
         renewed = {each["serial"] for each in site.json("credentials", "renew", site.config, "eu")}
         assert accepted(old) == 3
         site.run("credentials", "retire-authority", site.config, "eu")
         site.wait_until(lambda: accepted(old) == 0)
+        site.wait_until(lambda: accepted(running) == 3)
     site.wait_until(lambda: site.run("node", "health", "--profile", site.admin)[0] == 0)
     answers = site.operate("node", "health").values()
     assert {health["certificate_serial"] for health in answers} == renewed
