@@ -288,3 +288,4 @@ and the old limit stays as an expected failure.
 | `campaign/test_private_campaign.py` | [Two tests of the checker](bug-checker-tests-needed-luck.md) no longer depend on which jobs commit. |
 | `test_fit.py` | The limit of 32,000 bytes outside jobs covers the second before the cutoff again. Only the small calls by which starting sites poll each other are left out of that second. |
 | `node/test_deployment.py` | Its holder of the old certificate shared the file that is issued again, and a client now rereads that. It gets a copy, and must be locked out as before. A client of the replaced file must also go on working. |
+| `engine/test_tile_cache.py` | Damage is tried on one of four shards again, and the other three must be reused whole. |

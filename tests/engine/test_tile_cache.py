@@ -40,7 +40,7 @@ class Node:
 
     def __init__(self, site):
         self.site, self.rows = site, site.services["n0"].rows
-        self.folder = site.data_dir("n1") / "tiles"
+        self.folder, self.file_of = site.data_dir("n1") / "tiles", {}
 
     @property
     def cache(self):
@@ -49,21 +49,23 @@ class Node:
     def files(self):
         return set(self.folder.glob("*"))
 
-    async def job(self, name):
+    async def job(self, name, slot=SLOT):
         """Check and leave the tiles as a job would. Returns how many rows it has reused."""
         cache, cut = self.cache, await night(self.cache.rows, name)
-        made = await cache.patched(SLOT, cut, WIDTH)
-        rows, held = await cache.rows.folded(cut, 0, 1)
+        made = await cache.patched(slot, cut, WIDTH)
+        rows, held = await cache.rows.folded(cut, *slot[1:])
         tiles = products.lay_out(*rows[1:], cut.columns, WIDTH)
         if made:
             assert_same(made.raw.tiles, tiles)
             assert made.raw.entries == len(rows.indices)
         cache.scratch.hold(key := Key(name, "tiles", 0), tiles, AMPLE_BYTES, bulk=True)
         content = Content(cut, cache.history(cut), made.held if made else held, len(rows.indices))
-        cache.set(SLOT, Entry(content, key))
+        cache.set(slot, Entry(content, key))
         before = self.files()
         cache.close(name)
-        await eventually(lambda: self.files() and not self.files() & before)
+        others = {file for other, file in self.file_of.items() if other != slot}
+        await eventually(lambda: self.files() - before and self.files() & before <= others)
+        (self.file_of[slot],) = self.files() - before
         return made.reused if made else 0
 
     async def erased(self):
@@ -197,6 +199,22 @@ def test_tiles_that_were_damaged_while_the_node_was_down_are_made_again(run, pla
         await node.site.start("n1")
         await node.site.settled()
         assert [await node.job("second"), await node.job("third")] == [0, 100]
+
+
+def test_damage_to_one_shard_s_tiles_spares_the_others(run):
+    @run()
+    async def story(node):
+        slots = [Slot("d", index, 4) for index in range(4)]
+        for number, slot in enumerate(slots):
+            await node.job(f"first-{number}", slot)
+        await node.site.stop("n1")
+        np.memmap(node.file_of[slots[0]], np.uint8)[-30] ^= 1  # it starts with mere padding
+        await node.site.start("n1")
+        await node.site.settled()
+        cut = await night(node.rows, "sizes")
+        sizes = [len((await node.rows.shard(cut, *slot[1:])).key_hashes) for slot in slots]
+        reused = [await node.job(f"next-{number}", slot) for number, slot in enumerate(slots)]
+        assert reused == [0, *sizes[1:]]
 
 
 def test_tiles_leave_the_memory_only_for_jobs_that_cannot_use_them(run):
