@@ -328,6 +328,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [An erasure cost the night's backup](bug-an-erasure-cancelled-the-backup.md)
 - [Erased rows stayed in unfinished uploads](bug-unfinished-uploads.md)
 - [A site opened backups that it had not made](bug-unsigned-backups.md)
+- [A wiped site went unnoticed if it met the others while they were empty](bug-empty-sites-vouched-for-each-other.md)
 
 </details>
 

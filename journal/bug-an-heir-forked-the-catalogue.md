@@ -6,8 +6,9 @@
 
 **Cause.** The heir owned the dataset at once, and only a site with a loss had to catch up before it declared anything.
 
-**Fix.** An heir must too.
+**Fix.** An heir must too. Until then, adding items exits with 75, and `farspan nightly` lets their entries wait, as at any site that may not add them.
+At first it kept trying instead, which failed the whole night's load.
 
-**Cost.** An heir declares nothing and adds no item until every remaining site has answered once.
+**Cost.** An heir adds no item until every remaining site has answered once.
 
 **Test.** `test_an_heir_adds_no_item_before_it_has_the_owner_s` in `tests/backup/test_joining.py`.

@@ -62,6 +62,10 @@ class NotReady(FarspanError):
     exit_code = EXIT_RETRY
 
 
+class NotOwnerYet(NotReady):
+    """The heir of a dataset can add items only once it has all of the retired owner's."""
+
+
 class Unavailable(FarspanError):
     """A node, disk or link failed. The request may or may not have taken effect."""
 
@@ -72,4 +76,5 @@ class Unavailable(FarspanError):
 def error_named(kind: str, message: str) -> FarspanError:
     """Rebuild an error from its class name, as it travels on the wire."""
     kinds = {cls.__name__: cls for cls in FarspanError.__subclasses__()}
+    kinds[NotOwnerYet.__name__] = NotOwnerYet
     return kinds.get(kind, FarspanError)(message)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from farspan.errors import Conflict, NotReady
+from farspan.errors import Conflict, NotOwnerYet, NotReady
 from farspan.jobs import site as site_services
 from farspan.jobs.api import SiteChange
 from tests.backup.staged import backups, resume, wipe
@@ -78,7 +78,7 @@ async def test_an_heir_adds_no_item_before_it_has_the_owner_s(stage, monkeypatch
     await stage.operator["a"].consent(change)
     with monkeypatch.context() as patch:
         patch.setattr(site_services, "SETTLING_S", 0.1)
-        with pytest.raises(NotReady, match="that site c knows"):
+        with pytest.raises(NotOwnerYet, match="which items site c has"):
             await stage.rows["a"].add_items("named", ["punk"])
     await stage.start("c")
     await eventually(lambda: not stage.table("a").unasked, 60)

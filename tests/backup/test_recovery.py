@@ -30,6 +30,7 @@ def hold_copies(monkeypatch):
 async def lose_all(stage):
     await asyncio.gather(*map(stage.stop, SITES))
     await asyncio.gather(*map(stage.lose, SITES))
+    await eventually(lambda: not any(stage.services(s).jobs.site.unchecked_by() for s in SITES))
 
 
 @pytest.mark.parametrize("snapshot", [True, False])
@@ -180,3 +181,14 @@ async def test_a_site_resumes_only_once_it_has_the_latest_version(stage, store, 
     opened.set()
     await resume(stage, "b")
     assert (await stage.versions["b"].open("m")).manifest.version == 2
+
+
+@on_stage()
+async def test_a_site_that_met_the_others_while_all_were_empty_finds_its_loss(stage, store):
+    await commit_and_close(stage, "j")
+    for site in "ab":
+        await backups(stage, site).back_up(store)
+    await lose_all(stage)
+    for site in "ab":
+        await backups(stage, site).restore(store)
+    assert (await eventually(lambda: stage.table("c").history.open_loss())).since_us == 0

@@ -1,7 +1,6 @@
 """A site that has lost erasures or readmissions resumes only once it has repeated them."""
 
 import asyncio
-import random
 from datetime import date
 
 import pytest
@@ -9,8 +8,7 @@ import pytest
 from farspan.errors import Conflict
 from farspan.jobs import erasure_memory, node_keys
 from farspan.jobs.api import Resume
-from farspan.jobs.erasure_order import SEALED_BYTES, Note, lost_of, merged, unrepeated, woven
-from farspan.rows.state import Bar
+from farspan.jobs.erasure_order import SEALED_BYTES
 from tests.jobs.stage import on_stage
 from tests.support.site import eventually
 
@@ -70,13 +68,11 @@ async def test_a_readmission_must_be_repeated_in_its_place(stage):
         await lose(stage)
         await rows.erase("d", ["u"])
         await rows.erase("d", ["u", "v"], batch_id="again")
-        with pytest.raises(Conflict, match=f"d: readmission back of 1 key from {DAY}.*; erasure"):
+        with pytest.raises(Conflict, match=f"d: readmission back of 1 key from {DAY}"):
             await resume(stage)
-        await rows.readmit("d", ["u"], DAY)
-        with pytest.raises(Conflict, match="d: erasure again of 2 keys"):
-            await resume(stage)
-    await rows.erase("d", ["u", "v"])
+        assert (await rows.readmit("d", ["u"], DAY)).overruled == 1
     await resume(stage)
+    assert (await stage.put("b", "u", as_of=DAY)).erased_rows == 1
 
 
 @on_stage()
@@ -174,6 +170,20 @@ async def test_a_repeated_readmission_does_not_overrule_a_newer_erasure(stage, b
 
 
 @on_stage()
+async def test_a_new_erasure_of_the_same_keys_is_not_taken_for_a_repeat(stage):
+    rows = stage.rows["b"]
+    await stage.back_up("b")
+    await rows.erase("d", ["u"], batch_id="first-request")
+    await rows.readmit("d", ["u"], DAY, "back")
+    await told(stage, 2)
+    await lose(stage)
+    await rows.erase("d", ["u"], batch_id="second-request")
+    await rows.readmit("d", ["u"], DAY, "back")
+    await resume(stage)
+    assert (await stage.put("b", "u", as_of=DAY)).erased_rows == 1
+
+
+@on_stage()
 async def test_a_site_that_has_forgotten_them_is_told_again_in_pages(stage, monkeypatch):
     monkeypatch.setattr(erasure_memory, "NOTES_A_CALL", 2)
     for key in "uvwxy":
@@ -184,49 +194,3 @@ async def test_a_site_that_has_forgotten_them_is_told_again_in_pages(stage, monk
     assert {len(note) for note in notes} == {SEALED_BYTES} and b"erase" not in b"".join(notes)
     await stage.lose("a")
     await eventually(lambda: remembered(stage, "a") == notes, 60)
-
-
-def outcome(bars):
-    """By key: the day from which it is admitted, or None while it is erased."""
-    days = {}
-    for bar in bars:
-        days |= {key: bar.from_day for key in bar.marks if key in days or not bar.from_day}
-    return days
-
-
-@pytest.mark.parametrize("seed", range(20))
-def test_once_nothing_is_missing_every_key_is_as_it_was(seed):
-    """An operator repeats steps at random, and now and then the first one that is named."""
-    rng = random.Random(seed)
-
-    def step(time_us):
-        keys, day = bytes(sorted(rng.sample(range(4), 2))), rng.choice([None, None, DAY, date.max])
-        return Bar(time_us, "id", f"{keys.hex()} {day}", keys, day, 2)
-
-    for _ in range(50):
-        past = [Bar(1, "all", "all", bytes(range(4))), *map(step, range(2, 12))]
-        bars = past[: rng.randrange(1, 11)]
-        gone = {bar.digest: bar for bar in past[len(bars) :]}
-        lost = lost_of([Note.of(bar) for bar in past], bars)
-        for time_us in range(100, 1000):
-            if not (missing := unrepeated(lost, bars)):
-                break
-            bar = gone[missing[0].digest if rng.random() < 0.8 else rng.choice(list(gone))]
-            bars.append(Bar(time_us, "new", bar.digest, bar.marks, bar.from_day, 2))
-        assert not missing and outcome(bars) == outcome(past)
-
-
-def test_a_witness_that_missed_the_last_step_does_not_contradict_the_others():
-    steps = [("erase", None), ("readmit", DAY), ("erase", None)]
-    past = [Bar(1 + n, "id", digest, b"u", day, 1) for n, (digest, day) in enumerate(steps)]
-    notes = list(map(Note.of, past))
-    lost = merged([lost_of(notes[:2], []), lost_of(notes, [])])
-    again = [Bar(10 + n, "id", digest, b"u", day, 1) for n, (digest, day) in enumerate(steps)]
-    assert unrepeated(lost, again[:2]) == notes[2:]
-    assert not unrepeated(lost, again)
-
-
-def test_telling_drops_no_note_and_moves_only_those_that_are_out_of_order():
-    kept = [b"old", b"lost", b"new"]
-    assert woven(kept, b"", [b"old", b"new"]) == kept
-    assert woven(kept, b"old", [b"repeat", b"new"]) == [b"old", b"lost", b"repeat", b"new"]

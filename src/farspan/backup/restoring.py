@@ -109,7 +109,8 @@ class Restoring:
         """A wiped site has copied datasets and versions from the others. Those are not its own."""
         services = self._site.services
         found = list(contents.own_data(services.rows.store.state))
-        if services.versions.state.every() and not services.state.history.open_loss():
+        own = any(not held.copied for held in services.versions.state.every())
+        if own and not services.state.history.open_loss():
             found.append("versions")
         if found:
             raise Conflict(

@@ -24,7 +24,7 @@ from farspan.cli.jobs import NEW_JOB, Cap, check_not_held_back, headline, narrat
 from farspan.cli.options import ReadingOptions, SolverOptions, checked, grouped, parse_bytes
 from farspan.client.connection import Connection
 from farspan.client.jobs import JobsClient
-from farspan.errors import Forbidden, NotReady, Refused, Unavailable
+from farspan.errors import Forbidden, NotOwnerYet, NotReady, Refused, Unavailable
 from farspan.inputs.options import UnknownItems
 from farspan.jobs.api import JobRequest, JobStatus
 from farspan.units import parse_seconds
@@ -144,12 +144,14 @@ def _load_night(
         options["op"] = "replace"  # even if an erasure is named after the night too
     options |= {"load_id": night, "correct": True, "seal": night}
     attempt = partial(load, connection, dataset, [files], quiet, **options)
+    if unknown_items:
+        return _persist(partial(attempt, unknown_items=unknown_items))
     try:
-        return _persist(partial(attempt, unknown_items=unknown_items or "add"))
+        return _persist(partial(attempt, unknown_items="add"), but=NotOwnerYet)
     except Forbidden:
-        if unknown_items:
-            raise
-    note("this profile may not add items here, so their entries will wait until someone does")
+        note("this profile may not add items here, so their entries will wait until someone does")
+    except NotOwnerYet as error:
+        note(f"{error}, so the entries of new items will wait")
     return _persist(partial(attempt, unknown_items="skip"))
 
 
@@ -174,11 +176,13 @@ def _run_job(jobs: JobsClient, request: JobRequest, name: str) -> JobStatus:
     return status
 
 
-def _persist(step: Callable[[], T]) -> T:
+def _persist(step: Callable[[], T], but: type[NotReady] | None = None) -> T:
     for pause_s in PAUSES_S:
         try:
             return step()
         except (NotReady, Unavailable) as error:
+            if type(error) is but:
+                raise
             note(f"{error}; trying again in {pause_s} s")
             time.sleep(pause_s)
     return step()

@@ -11,7 +11,7 @@ from farspan.errors import Conflict, FarspanError, Forbidden, NotReady
 from farspan.exposure.books import Witnessed
 from farspan.failpoints import failpoint
 from farspan.jobs import repair
-from farspan.jobs.commands import Ask, CatchUp, Disown, Fetched, HearWitness, Recollect, Redeliver
+from farspan.jobs.commands import Ask, CatchUp, Disown, Fetched, Recollect, Redeliver
 from farspan.jobs.declarations import PIECE_TIMEOUT_S
 from farspan.jobs.erasure_memory import ErasureMemory
 from farspan.jobs.protocol import Directive, Inventory, VersionName
@@ -107,8 +107,7 @@ class CatchingUp:
                 except (Conflict, Forbidden) as error:  # its owner's next declaration reports this
                     logger.warning("site %s has another dataset %s: %s", peer, dataset.name, error)
         if site.state.history.losses:
-            remembers = await self._erasures.recall(peer)
-            await site.propose(HearWitness(peer, remembers, standing.recovering))
+            await self._erasures.recall(peer, standing.recovering)
         witnessed = await site.border.call(peer, EXPOSURE, None)
         await site.engine.budget.recover(witnessed, bool(site.state.history.open_loss()))
         jobs = (site.state.open | site.state.closed).items()

@@ -16,8 +16,8 @@ from msgspec import Meta, Struct
 from farspan.concurrency import Backoff, together, wait_at_most
 from farspan.errors import BadInput, FarspanError, Unavailable
 from farspan.jobs import erasure_order, lost_erasures, node_keys
-from farspan.jobs.commands import EnforceRecovery, Owe
-from farspan.jobs.erasure_order import SEALED_BYTES, Lost, Note
+from farspan.jobs.commands import EnforceRecovery, HearWitness, Owe
+from farspan.jobs.erasure_order import SEALED_BYTES, Lost, Note, Replay
 from farspan.jobs.erasure_table import Change, Draw, Keep, Memory, Seal, Telling, apply
 from farspan.jobs.site import LONGEST_PAUSE_S, RETRY_S, SiteServices
 from farspan.jobs.state import drop_key
@@ -67,8 +67,8 @@ class ErasureMemory:
         site.host.keep_running("jobs.seal_secret", self._keep_sealed)
         log.while_leader("jobs.tell_erasures", self._run)
 
-    async def recall(self, peer: str) -> bool:
-        """Owe what a site remembers and this one lacks. False if that site has lost its notes."""
+    async def recall(self, peer: str, recovering: bool) -> None:
+        """Owe what a site remembers and this one lacks, and note how good a witness it is."""
         site, call = self._site, self._site.border.call
         await site.host.log.until(lambda: self._table.state.secret)
         theirs = await call(peer, RECALL, None, timeout_s=TIMEOUT_S)
@@ -82,7 +82,8 @@ class ErasureMemory:
             for first in range(0, len(lost.notes), NOTES_A_CALL):
                 part = Lost(lost.after_us, lost.notes[first : first + NOTES_A_CALL])
                 await site.propose(Owe(site.name, peer, site.peers, dataset, part))
-        return not theirs.wiped or self._was_told_before_the_loss(set(theirs.told_under))
+        knew = self._was_told_before_the_loss(set(theirs.told_under))
+        await site.propose(HearWitness(peer, knew or not theirs.wiped, recovering or not knew))
 
     def _was_told_before_the_loss(self, told_under: set[str]) -> bool:
         """A restored site has the secret of its past, and an empty one has drawn another."""
@@ -208,9 +209,7 @@ class ErasureMemory:
         """During a loss, only the new erasures: repeats may still be in the wrong order."""
         site, bars = self._site, ledger.bars[: self._covered(ledger, peer)]
         if loss := site.state.history.open_loss():
-            newer = erasure_order.newer_erasures(
-                lost_erasures.owed(site, ledger.dataset.name), bars
-            )
+            newer = Replay(lost_erasures.owed(site, ledger.dataset.name), bars).erasures_after()
             since_us = site.state.history.restored_us or loss.found_us
             return [Note.of(bar) for bar in newer if bar.marks and bar.time_us > since_us]
         return erasure_order.notes_of(bars)

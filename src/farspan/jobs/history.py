@@ -25,12 +25,17 @@ class Told(Struct, frozen=True, array_like=True):
 
     confirmed: Mark = Mark()
     offered: Mark = Mark()
+    first_us: int = 0  # of the first mark that this history offered to it; 0 if that is not known
+
+    def predates(self, remembered: Mark) -> bool:
+        """Whether a mark is from before a wipe. The other site may have been empty for a while."""
+        return 0 < remembered.time_us < self.first_us
 
     def explains(self, remembered: Mark) -> bool:
         """Whether a mark is in this site's past, or in a part of it that is known to be lost."""
         return (
             remembered.epoch < self.offered.epoch
-            or remembered <= self.confirmed
+            or (remembered <= self.confirmed and not self.predates(remembered))
             or remembered == self.offered
         )
 
@@ -92,10 +97,11 @@ class History(Struct):
             loss = Loss(site=site, witness=site, since_us=0, found_us=time_us, dataset=dataset)
             self.losses += (loss,)
 
-    def offer(self, peer: str, time_us: int, site_us: int = 0) -> None:
+    def offer(self, peer: str, time_us: int, site_us: int = 0, notes_first: bool = True) -> None:
         told = self.told_to(peer)
         if told.offered == told.confirmed:
-            self.told[peer] = Told(told.confirmed, Mark(self.epoch, time_us))
+            first_us = time_us if notes_first and peer not in self.told else told.first_us
+            self.told[peer] = Told(told.confirmed, Mark(self.epoch, time_us), first_us)
             self.dates += [(time_us, site_us)] * bool(site_us)
             if len(self.dates) > KEPT_DATES:
                 del self.dates[1 : KEPT_DATES // 2 : 2]
@@ -116,16 +122,16 @@ class History(Struct):
         told = self.told_to(peer)
         self.losses = _union(self.losses, remembered.losses)
         if remembered.mark == told.offered:
-            self.told[peer] = Told(told.offered, told.offered)
+            self.told[peer] = replace(told, confirmed=told.offered)
         if told.explains(remembered.mark):
             return None
-        since_us = self._date(told.confirmed.time_us)
+        since_us = 0 if told.predates(remembered.mark) else self._date(told.confirmed.time_us)
         loss = Loss(site=site, witness=peer, since_us=since_us, found_us=time_us)
         if self.has_checked(peer) or not self.open_loss():  # else it is the restore that it knows
             self.losses += (loss,)
         self.epoch = remembered.mark.epoch + 1
         mark = Mark(self.epoch, time_us)
-        self.told = {other: Told(each.confirmed, mark) for other, each in self.told.items()}
+        self.told = {other: replace(each, offered=mark) for other, each in self.told.items()}
         return loss
 
     def settle(self, settlement: Settlement, last_changes_us: dict[str, int]) -> None:

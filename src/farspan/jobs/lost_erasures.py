@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from farspan.concurrency import wait_at_most
 from farspan.jobs import erasure_order
 from farspan.jobs.api import Finding, iso_time
-from farspan.jobs.erasure_order import Lost, Note
+from farspan.jobs.erasure_order import Lost, Note, Replay
 from farspan.jobs.site import SETTLING_S, SiteServices
 from farspan.jobs.state import drop_key
 from farspan.rows.state import Bar, Deletion, State
@@ -47,7 +47,7 @@ def among(site: SiteServices, dataset: str, notes: list[Note]) -> Lost:
     if site.state.history.open_loss():
         return lost
     if name in rows.ledgers and not _is_deleted(site, dataset):
-        missed = erasure_order.unrepeated(lost, bars)
+        missed = Replay(erasure_order.merged([lost]), bars).due()
         if any(note.readable and not note.from_day for note in missed):
             return lost
     return Lost(0, [])
@@ -66,28 +66,24 @@ async def newer_than(site: SiteServices, name: str, digest: str, bars: list[Bar]
     since_us = site.state.history.restored_us or loss.found_us
     if any(bar.time_us > since_us and not bar.from_day for bar in bars):
         await wait_at_most(site.host.log.until(lambda: not site.state.unasked), SETTLING_S)
-        if not _has(owed(site, name), digest):
+        if not Replay(owed(site, name), []).knows(digest):
             site.state.check_caught_up()
-    lost = owed(site, name)
-    return erasure_order.newer_erasures(lost, bars) if _has(lost, digest) else []
-
-
-def _has(lost: Lost, digest: str) -> bool:
-    return any(digest.startswith(note.digest) for note in lost.notes)
+    replay = Replay(owed(site, name), bars)
+    return replay.erasures_after(digest) if replay.knows(digest) else []
 
 
 def missing(site: SiteServices) -> Iterator[Finding]:
     """All that keeps the site from knowing that no erased user is back."""
     for name in sorted(set(map(name_of, site.state.recovery.owed))):
         bars = bars_of(site.rows.store.state, name)
-        if notes := erasure_order.unrepeated(owed(site, name), bars):
+        if notes := Replay(owed(site, name), bars).due():
             yield Finding(
                 "site",
                 f"dataset {name}",
                 f"site {site.name} has lost erasures or readmissions of dataset {name}: "
                 + _listed(notes),
                 "Send them again in that order, each with the same keys and --id as before. One "
-                "that you have sent too early needs another --id. If that cannot be done, "
+                "that is still listed after that needs another --id. If that cannot be done, "
                 + _ACCEPTING,
             )
     for witness, fate in _lost_witnesses(site):

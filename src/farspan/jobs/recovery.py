@@ -24,7 +24,7 @@ class Recovery(Struct):
     owed: dict[str, dict[str, Lost]] = {}  # by `drop_key`, and the site or backup that knows of it
     settled: list[Note] = []  # that earlier losses owed, and that were repeated or given up
     witnesses: dict[str, bool] = {}  # that have answered: whether each still had this site's notes
-    recovering: list[str] = []  # the sites that had an open loss themselves when they answered
+    recovering: list[str] = []  # those that may have lacked their own past when they answered
 
     def owe(self, dataset: str, source: str, lost: Lost) -> None:
         """Until the loss is settled, this only grows."""
@@ -40,5 +40,6 @@ class Recovery(Struct):
 
     def settle(self) -> None:
         losts = (lost for sources in self.owed.values() for lost in sources.values())
-        self.settled += dict.fromkeys(note for lost in losts for note in lost.notes)
+        notes = (note for lost in losts for note in lost.notes)
+        self.settled = list(dict.fromkeys([*self.settled, *notes]))
         self.owed, self.witnesses = {}, {}

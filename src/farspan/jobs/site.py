@@ -13,7 +13,7 @@ from farspan.border.api import LinkState, Purpose
 from farspan.border.exchange import Exchange
 from farspan.border.service import Border
 from farspan.concurrency import Backoff, Wakeup, first_of, wait_at_most
-from farspan.errors import Forbidden, Refused, Unavailable
+from farspan.errors import Forbidden, NotOwnerYet, Refused, Unavailable
 from farspan.exposure.service import Budget
 from farspan.jobs.api import JobRequest
 from farspan.jobs.clocks import Clocks
@@ -76,7 +76,7 @@ class SiteServices:
         self.engine = engine
         self.name = host.config.site
         self._table = host.log.table("jobs", Jobs, Command, Jobs(), self._apply)
-        rows.catalogues.before_declaring = self.settle
+        rows.catalogues.before_declaring = self._before_declaring
         self._started: tuple[int, float] | None = None
         host.keep_running("jobs.note_start", self._note_start)
         border.members = lambda: self.sites
@@ -123,13 +123,20 @@ class SiteServices:
         return [peer for peer in peers if history.told_to(peer).confirmed.time_us <= since_us]
 
     async def settle(self) -> None:
-        """Before a declaration or deletion: catch up. An heir must, as must a site with a loss."""
+        """Before a declaration or deletion: catch up, and raise NotReady if a loss needs that."""
         await self.await_check()
         await wait_at_most(self.host.log.until(lambda: not self.state.unasked), SETTLING_S)
         history = self.state.history  # a site that is cut off must be able to go on loading
-        behind = history.open_loss() and any(map(history.has_checked, self.peers))
-        if behind or self.state.inheriting:
+        if history.open_loss() and any(map(history.has_checked, self.peers)):
             self.state.check_caught_up()
+
+    async def _before_declaring(self, dataset: str) -> None:
+        await self.settle()
+        if self.state.inheriting and self.rows.has_dataset(dataset):
+            raise NotOwnerYet(
+                f"as an heir, site {self.name} cannot widen dataset {dataset} before it has heard "
+                f"which items site {', '.join(self.state.unasked)} has"
+            )
 
     def check_not_in_doubt(self) -> None:
         """Raise Unavailable until this node knows whether the site has gone back in time."""

@@ -117,7 +117,7 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
         case Reopen():
             _reopen(state, command, entry)
         case OfferMark(peer, site_us):
-            state.history.offer(peer, entry.time_us, site_us)
+            state.history.offer(peer, entry.time_us, site_us, state.recovery.in_force)
         case HearMark(peer, told, losses):
             setbacks = state.history.heard_from(peer).setbacks
             state.history.hear(peer, told, losses)

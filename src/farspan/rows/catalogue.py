@@ -86,7 +86,7 @@ class Catalogues:
         self._loading = asyncio.Lock()
         self._awaiting = asyncio.Lock()
         self._awaited_columns: dict[str, tuple[str, NDArray[np.int32]]] = {}  # by piece's file
-        self.before_declaring: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
+        self.before_declaring: Callable[[str], Awaitable[None]] = lambda _name: asyncio.sleep(0)
         """Returns once this site knows what it can of the other sites' declarations."""
 
     async def set_width(self, name: str, columns: int, window_days: int | None = None) -> Dataset:
@@ -303,7 +303,7 @@ class Catalogues:
     async def _ledger_or_new(self, name: str, window_days: int | None) -> Ledger:
         """A window that is given must be the dataset's."""
         await self._host.log.sync()
-        await self.before_declaring()
+        await self.before_declaring(name)
         state, site = self._store.state, self._host.config.site
         deletion = state.deletion(name)
         generation = max(deletion.first_generation, deletion.next_generation)

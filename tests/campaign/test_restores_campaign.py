@@ -1,0 +1,9 @@
+"""A short run of the campaign of lost and replaced sites."""
+
+from tests.campaign.restores import run
+
+
+def test_no_row_is_lost_no_user_returns_and_nothing_goes_back(tmp_path):
+    campaign = run(tmp_path, ["lose_all", "replace_one", "lose_one"], seed=1, policy="private")
+    assert not campaign.findings
+    assert campaign.tally["versions"] == 6 and campaign.tally["repeated erasures and readmissions"]

@@ -1,0 +1,106 @@
+"""Through any number of losses, each key ends as the requests in their first order leave it."""
+
+import random
+from datetime import date
+from itertools import count
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from farspan.jobs.erasure_order import Replay, lost_of, merged, notes_of, woven
+from farspan.jobs.recovery import Recovery
+from farspan.rows.state import Bar
+from farspan.rows.table.erasures import barred, marks_of
+from farspan.rows.writing.erasing import _keys, _overruled
+
+DAYS = date(2026, 1, 2), date(2026, 1, 3)
+KEYS = np.arange(1, 6, dtype=np.uint64) << np.uint64(40)
+
+
+class Site:
+    def __init__(self):
+        self.bars, self.recovery, self.clock = [], Recovery(), count(1)
+
+    def replay(self):
+        return Replay(merged(self.recovery.owed.get("d", {}).values()), self.bars)
+
+    def recall(self, source, notes):
+        self.recovery.owe("d", source, lost_of(notes, self.bars, self.recovery.settled))
+
+    def send(self, name, hashes, day):
+        if all(bar.id != name for bar in self.bars):
+            keys, overruling, replay = _keys(hashes, self.bars * bool(day), day), [], self.replay()
+            if day and replay.knows(keys.digest):
+                keys, overruling = _overruled(keys, self.bars, replay.erasures_after(keys.digest))
+            for bar in Bar(0, name, keys.digest, keys.marks, day, keys.count), *overruling:
+                self.bars.append(replace(bar, time_us=next(self.clock)))
+
+    def outcome(self):
+        return [barred(marks_of(KEYS), self.bars, day).tolist() for day in DAYS]
+
+
+def draw(rng, requests, days=(None, None, *DAYS)):
+    name, hashes = f"id{len(requests)}", KEYS[sorted(rng.sample(range(5), rng.choice([1, 2])))]
+    requests[name] = name, hashes, rng.choice(days)
+    return requests[name]
+
+
+def truth(requests):
+    site = Site()
+    for request in requests.values():
+        site.send(*request)
+    return site.outcome()
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_once_nothing_is_missing_every_key_is_as_it_was(seed):
+    """An operator repeats steps at random, and now and then the first one that is named."""
+    rng = random.Random(seed)
+    for _ in range(50):
+        site, requests = Site(), {}
+        for _ in range(10):
+            site.send(*draw(rng, requests))
+        notes, site.bars = notes_of(site.bars), site.bars[: rng.randrange(10)]
+        site.recall("away", notes[: rng.randrange(10)])
+        site.recall("witness", notes)
+        for attempt in range(200):
+            if not (missing := site.replay().due()):
+                break
+            name, *step = requests[missing[0].id]
+            too_early = any(bar.id == name for bar in site.bars)
+            named = (f"again{attempt}" if too_early else name), *step
+            site.send(*(named if rng.random() < 0.8 else rng.choice(list(requests.values()))))
+        assert not missing and site.outcome() == truth(requests)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_repeating_the_records_in_their_order_is_enough_after_every_loss(seed):
+    rng = random.Random(seed)
+    for _ in range(20):
+        site, requests, witnesses, backups = Site(), {}, {"a": [], "c": []}, [([], [])]
+        lazy = rng.random() < 0.5
+        for _ in range(4):
+            for _ in range(4):
+                site.send(*draw(rng, requests))
+                backups.append((list(site.bars), site.recovery.settled))
+            if rng.random() < 0.3:
+                witnesses["c"] = []
+            witnesses = {w: woven(kept, None, notes_of(site.bars)) for w, kept in witnesses.items()}
+            bars, settled = rng.choice(backups)
+            site.bars, site.recovery = list(bars), Recovery(settled=settled)
+            for witness in witnesses.items():
+                site.recall(*witness)
+            records = list(requests.values())
+            site.send(*draw(rng, requests, [None]))
+            for request in records:
+                if not lazy or request[0] in (note.id for note in site.replay().due()):
+                    site.send(*request)
+            assert not site.replay().due() and site.outcome() == truth(requests)
+            site.recovery.settle()
+
+
+def test_telling_drops_no_note_and_moves_only_those_that_are_out_of_order():
+    kept = [b"old", b"lost", b"new"]
+    assert woven(kept, b"", [b"old", b"new"]) == kept
+    assert woven(kept, b"old", [b"repeat", b"new"]) == [b"old", b"lost", b"repeat", b"new"]
