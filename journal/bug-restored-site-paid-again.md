@@ -13,6 +13,7 @@ The statement lists the jobs that the site knew of, and what still counted of th
 Any statement gives a true upper bound, so the order in which the sites answer does not matter. Jobs that a site has only heard of go into its statement once all others have confirmed that it lost nothing.
 
 Another site's record is now moved to this site's days, job by job, before the sums are compared.
+A job that resumed after a renewal also got a second bill, and so was recorded twice for a restored site to pay. It now keeps its first.
 
 | rejected | why |
 | --- | --- |

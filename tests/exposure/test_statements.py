@@ -131,3 +131,17 @@ def test_a_later_backup_gives_its_renewal_to_an_earlier_one():
     since = own.run(False)
     keep_spent(*(defaultdict(MagicMock, exposure=site.state) for site in (restored, own)))
     assert restored.spent() == pytest.approx(since)
+
+
+@on_stage()
+async def test_a_job_that_resumes_after_a_renewal_is_witnessed_once(stage):
+    stage.script.pays = True
+    reached, opened = stage.script.gate("b", "end")
+    await stage.submit()
+    await reached.wait()
+    await stage.operator["b"].renew_exposure("d")
+    await stage.stop("b")
+    opened.set()
+    await stage.start("b")
+    await stage.wait()
+    assert books_at(stage, "b").testify().exposure == {NO_DAY: 3}

@@ -101,7 +101,9 @@ class Budget:
                 f"site {self._host.config.site} has become private since the job was planned, so "
                 "the job has no allowance from its exposure budget; submit it again"
             )
-        bill = Bill(job, self._purpose(model, settings, start, cut), allowance)
+        now = self._purpose(model, settings, start, cut)  # whose terms a renewal may have changed
+        begun = (b.purpose for b in self._ledger(cut.dataset, cut).own.bills if b.job == job)
+        bill = Bill(job, next((p for p in begun if p.identity == now.identity), now), allowance)
         return partial(self._pay, bill, cut, repeat, restart)
 
     async def _pay(
