@@ -8,6 +8,7 @@
 
 **Fix.** Every site that catches up copies the versions that only one other member keeps. A site names the latest version by the common choice.
 It does not consent to a retirement while it is copying a version that only the leaving site has, unless that site is unreachable.
+An independent test then retired two sites at once, and lost the versions that only those two kept. The copies of sites that are to leave no longer count.
 
 **Cost.** A new site copies up to `keep_versions` versions of each model in the background.
 

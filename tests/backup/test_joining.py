@@ -5,6 +5,11 @@ import pytest
 from farspan.errors import Conflict, NotOwnerYet, NotReady
 from farspan.jobs import site as site_services
 from farspan.jobs.api import SiteChange
+from farspan.jobs.commands import Spare
+from farspan.jobs.protocol import VersionName
+from farspan.jobs.state import Jobs
+from farspan.jobs.transitions import apply
+from farspan.sitelog.table import Entry
 from tests.backup.staged import backups, resume, wipe
 from tests.backup.test_recovery import hold_copies, lose_all
 from tests.jobs.stage import COLUMNS, SITES, on_stage
@@ -103,3 +108,11 @@ async def test_a_restore_to_before_the_joining_forgets_no_erasure(stage, store, 
         await resume(stage, "c")
     assert (await stage.rows["c"].erase("d", ["u"], batch_id="request")).found == 1
     await resume(stage, "c")
+
+
+def test_versions_that_only_leaving_sites_keep_are_copied():
+    state, version = Jobs(), VersionName(1, "j")
+    state.offered["m"] = {"a": [version], "b": [version], "d": []}
+    assert not state.kept_once("m")
+    apply(state, Spare(("a", "b")), Entry(1, 1))
+    assert state.kept_once("m") == [version]

@@ -130,7 +130,7 @@ async def test_a_second_restore_still_owes_the_erasures_of_a_later_backup(stage,
 
 
 @on_stage()
-async def test_an_erasure_in_a_deleted_dataset_blocks_nothing(stage, store):
+async def test_an_erasure_in_a_deleted_dataset_blocks_nothing_until_its_name_returns(stage, store):
     older = (await backups(stage, "b").back_up(store)).backup
     await stage.rows["b"].create_dataset("trial", columns=COLUMNS)
     await stage.jobs["b"].wait_dataset_declared("trial")
@@ -142,6 +142,13 @@ async def test_an_erasure_in_a_deleted_dataset_blocks_nothing(stage, store):
     await wipe(stage, "b")
     await backups(stage, "b").restore(store, backup=older.name)
     assert not (await resume(stage, "b"))[0].settlement.lost_erasures
+    await stage.rows["a"].create_dataset("trial", columns=COLUMNS)
+    await eventually(lambda: stage.table("b").history.open_loss())
+    with pytest.raises(Conflict, match="erasures or readmissions of dataset trial"):
+        await resume(stage, "b")
+    await stage.rows["b"].erase("trial", ["u"])
+    await resume(stage, "b")
+    await stage.commit("j")
 
 
 @pytest.mark.parametrize("fate", ["retired", "wiped"])

@@ -6,7 +6,7 @@ from datetime import date
 import pytest
 
 from farspan.errors import Conflict
-from farspan.jobs import erasure_memory, node_keys
+from farspan.jobs import erasure_memory, erasure_table, node_keys
 from farspan.jobs.api import Resume
 from farspan.jobs.erasure_order import SEALED_BYTES
 from tests.jobs.stage import on_stage
@@ -194,3 +194,25 @@ async def test_a_site_that_has_forgotten_them_is_told_again_in_pages(stage, monk
     assert {len(note) for note in notes} == {SEALED_BYTES} and b"erase" not in b"".join(notes)
     await stage.lose("a")
     await eventually(lambda: remembered(stage, "a") == notes, 60)
+
+
+@on_stage()
+async def test_an_erasure_before_the_loss_is_known_is_not_overruled(stage, by_snapshot):
+    rows = stage.rows["b"]
+    await rows.erase("d", ["u"], batch_id="first-request")
+    await stage.back_up("b")
+    await rows.readmit("d", ["u"], DAY, "back")
+    await told(stage, 2)
+    await asyncio.gather(*map(stage.stop, "ac"))
+    await stage.lose("b")
+    await rows.erase("d", ["u"], batch_id="second-request")
+    await asyncio.gather(*map(stage.start, "ac"))
+    await eventually(lambda: stage.table("b").history.losses and not stage.table("b").unasked, 60)
+    assert (await rows.readmit("d", ["u"], DAY, "back")).overruled == 1
+
+
+def test_the_entries_of_release_0_7_still_replace_the_notes():
+    memory = erasure_table.Memory()
+    for notes in [b"old"], [b"new"]:
+        erasure_table.apply(memory, erasure_table._Hear("b", ("d/1", b"", notes)), None)
+    assert memory.heard == {"b": {"d/1": [b"new"]}}

@@ -238,6 +238,13 @@ class Settle(Struct, tag=True):
     unwitnessed: Loss | None = None  # only in earlier releases' logs: days that expired early
     once: bool = False  # a repeat, with no change of rows between, is not another loss
     askings: int | None = None  # as in the table when the site found nothing else missing
+    dormant: list[str] = []  # the deleted datasets whose erasures it still owes
+
+
+class Spare(Struct, tag=True):
+    """These sites are to be retired, so copy the versions for which others have relied on them."""
+
+    leaving: tuple[str, ...]
 
 
 class GiveConsent(Struct, tag=True):
@@ -406,6 +413,7 @@ Command = (
     | HoldChoices
     | CatchUp
     | Fetched
+    | Spare
     | GiveConsent
     | WithdrawConsent
     | HearView

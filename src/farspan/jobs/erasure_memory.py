@@ -60,11 +60,13 @@ class ErasureMemory:
         self._table = log.table("erasure_notes", Memory, Change, Memory(), apply)
         log.table("erasure_days", Any, Any, None, lambda *_: None)  # of releases up to 0.4.0
         site.rows.erasing.newer_than = lambda *asked: lost_erasures.newer_than(site, *asked)
+        site.rows.erasing.may_be_behind = self._may_be_behind
         node_keys.serve(site.host)
         site.serve(TELL, self._hear)
         site.serve(RECALL, self._recollection)
         site.serve(PAGE, self._page)
         site.host.keep_running("jobs.seal_secret", self._keep_sealed)
+        log.while_leader("jobs.wake_erasures", lambda: lost_erasures.keep_waking(site))
         log.while_leader("jobs.tell_erasures", self._run)
 
     async def recall(self, peer: str, recovering: bool) -> None:
@@ -90,6 +92,10 @@ class ErasureMemory:
         if self._site.state.history.restored_us:
             return self._secret_id() in told_under
         return bool(told_under - {self._secret_id()} if self._site.is_empty() else told_under)
+
+    def _may_be_behind(self) -> bool:
+        site = self._site
+        return site.may_be_restored() or bool(site.peers and site.unchecked_by() == site.peers)
 
     def _secret_id(self) -> str:
         return keys.derive(self._table.state.secret, "id")[:16].hex()

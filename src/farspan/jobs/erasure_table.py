@@ -103,7 +103,11 @@ def apply(memory: Memory, command: Change, _: Entry) -> None:
         case Keep(peer, telling):
             memory.keep(peer, telling)
         case _Hear(peer, (dataset, after, notes)):
-            memory.keep(peer, Telling(dataset=dataset, after=after, notes=notes))
+            heard = memory.heard.setdefault(peer, {})
+            if not after:
+                heard[dataset] = notes
+            elif heard.get(dataset, [])[-1:] == [after]:
+                heard[dataset] += notes
         case _Recall(loss_us, dataset, peer, lost):
             if loss_us != memory.loss_us:
                 memory.loss_us, memory.lost = loss_us, {}

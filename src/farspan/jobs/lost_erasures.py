@@ -1,14 +1,16 @@
 """What a site that has lost its past must repeat, or give up, before it resumes."""
 
+import asyncio
 from collections.abc import Iterator
 
 from farspan.concurrency import wait_at_most
+from farspan.errors import Unavailable
 from farspan.jobs import erasure_order
 from farspan.jobs.api import Finding, iso_time
+from farspan.jobs.commands import Owe
 from farspan.jobs.erasure_order import Lost, Note, Replay
-from farspan.jobs.site import SETTLING_S, SiteServices
-from farspan.jobs.state import drop_key
-from farspan.rows.state import Bar, Deletion, State
+from farspan.jobs.site import RETRY_S, SETTLING_S, SiteServices
+from farspan.rows.state import Bar, State
 
 NAMED = 10  # in a message
 _ACCEPTING = "`farspan site resume --accept-lost-erasures` lets erased users come back."
@@ -24,14 +26,6 @@ def bars_of(rows: State, name: str) -> list[Bar]:
     return holder.bars if holder else []
 
 
-def is_gone(rows: State, dataset: str, deletion: Deletion) -> bool:
-    """Whether the dataset of this `drop_key` was deleted, and is not back among these rows."""
-    name, _, own = dataset.partition("/")
-    if name in rows.ledgers and drop_key(rows.ledgers[name].dataset) == dataset:
-        return False
-    return own in deletion.ids or own in map(str, range(deletion.first_generation))
-
-
 def owed(site: SiteServices, name: str) -> Lost:
     """All that the witnesses know to be lost of the datasets of a name, but for deleted ones."""
     known = site.state.recovery.owed.items()
@@ -43,27 +37,55 @@ def among(site: SiteServices, dataset: str, notes: list[Note]) -> Lost:
     """Those that the site owes. Once it has resumed, only a missing erasure stops it again."""
     rows, name = site.rows.store.state, name_of(dataset)
     bars = bars_of(rows, name)
+    if name not in rows.ledgers and not site.state.history.open_loss():
+        return Lost(0, [])
     lost = erasure_order.lost_of(notes, bars, site.state.recovery.settled)
     if site.state.history.open_loss():
         return lost
-    if name in rows.ledgers and not _is_deleted(site, dataset):
-        missed = Replay(erasure_order.merged([lost]), bars).due()
-        if any(note.readable and not note.from_day for note in missed):
-            return lost
-    return Lost(0, [])
+    missed = Replay(erasure_order.merged([lost]), bars).due()
+    return lost if any(note.readable and not note.from_day for note in missed) else Lost(0, [])
 
 
 def _is_deleted(site: SiteServices, dataset: str) -> bool:
-    rows, name, views = site.rows.store.state, name_of(dataset), site.state.membership.heard
+    """Whether the dataset of this `drop_key` was deleted, and no other has its name."""
+    rows, views = site.rows.store.state, site.state.membership.heard
+    name, _, own = dataset.partition("/")
     deletions = [rows.deletion(name), *(views[p].deletion(name) for p in site.peers if p in views)]
-    return any(is_gone(rows, dataset, deletion) for deletion in deletions)
+    return name not in rows.ledgers and any(
+        own in each.ids or own in map(str, range(each.first_generation)) for each in deletions
+    )
+
+
+def dormant(site: SiteServices) -> list[str]:
+    """The deleted datasets, whose lost erasures can be repeated only in the next of their name."""
+    return [dataset for dataset in site.state.recovery.owed if _is_deleted(site, dataset)]
+
+
+async def keep_waking(site: SiteServices) -> None:
+    """On the leader: once such a name is declared again, those erasures are a loss."""
+
+    def woken() -> Iterator[Owe]:
+        for dataset, sources in site.state.recovery.owed.items():
+            for source, lost in () if site.state.history.open_loss() else sources.items():
+                if notes := among(site, dataset, lost.notes).notes:
+                    unsettled = set(notes).difference(site.state.recovery.settled)
+                    known = Lost(lost.after_us, [unsettled.pop()])
+                    yield Owe(site.name, source, site.peers, dataset, known)
+
+    while True:
+        await site.host.log.until(lambda: any(woken()))
+        try:
+            if owe := next(woken(), None):
+                await site.propose(owe)
+        except Unavailable:
+            await asyncio.sleep(RETRY_S)
 
 
 async def newer_than(site: SiteServices, name: str, digest: str, bars: list[Bar]) -> list[Bar]:
     """If the readmission of this digest repeats a lost one: the erasures that came after that."""
     if not (loss := site.state.history.open_loss()):
         return []
-    since_us = site.state.history.restored_us or loss.found_us
+    since_us = min(site.state.history.restored_us or loss.found_us, site.started()[0])
     if any(bar.time_us > since_us and not bar.from_day for bar in bars):
         await wait_at_most(site.host.log.until(lambda: not site.state.unasked), SETTLING_S)
         if not Replay(owed(site, name), []).knows(digest):
@@ -74,6 +96,8 @@ async def newer_than(site: SiteServices, name: str, digest: str, bars: list[Bar]
 
 def missing(site: SiteServices) -> Iterator[Finding]:
     """All that keeps the site from knowing that no erased user is back."""
+    if not site.state.history.open_loss():
+        return
     for name in sorted(set(map(name_of, site.state.recovery.owed))):
         bars = bars_of(site.rows.store.state, name)
         if notes := Replay(owed(site, name), bars).due():

@@ -3,6 +3,8 @@
 The site is recovering exactly while `History.open_loss` finds a loss. All else follows from that.
 """
 
+from collections.abc import Collection
+
 from msgspec import Struct
 
 from farspan.jobs.erasure_order import Lost, Note
@@ -38,8 +40,9 @@ class Recovery(Struct):
         self.recovering = [other for other in self.recovering if other != peer]
         self.recovering += [peer] * recovering
 
-    def settle(self) -> None:
+    def settle(self, dormant: Collection[str] = ()) -> None:
+        kept = {dataset: self.owed.pop(dataset) for dataset in dormant if dataset in self.owed}
         losts = (lost for sources in self.owed.values() for lost in sources.values())
         notes = (note for lost in losts for note in lost.notes)
         self.settled = list(dict.fromkeys([*self.settled, *notes]))
-        self.owed, self.witnesses = {}, {}
+        self.owed, self.witnesses = kept, {}

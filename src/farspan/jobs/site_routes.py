@@ -10,9 +10,9 @@ from farspan.errors import BadInput, Conflict, NotReady
 from farspan.jobs import lost_erasures
 from farspan.jobs.agreement import disputes
 from farspan.jobs.api import Consent, Resume, SiteChange, Sites
-from farspan.jobs.commands import Forfeit, GiveConsent, Settle, WithdrawConsent
+from farspan.jobs.commands import Forfeit, GiveConsent, Settle, Spare, WithdrawConsent
 from farspan.jobs.membership_sync import SHOW
-from farspan.jobs.site import SiteServices
+from farspan.jobs.site import SETTLING_S, SiteServices
 from farspan.rows import expiry
 from farspan.rows.commands.upkeep import Revive
 from farspan.transport.http import caller, json_response, read_json
@@ -125,7 +125,8 @@ class SiteRoutes:
             await site.propose(Forfeit(site.name, refuses=False))
         for dataset, first_day in first_days.items():
             await site.rows.store.table.propose(Revive(dataset, first_day - timedelta(1)))
-        await site.propose(Settle(settlement, last_changes_us, askings=askings))
+        dormant = lost_erasures.dormant(site)
+        await site.propose(Settle(settlement, last_changes_us, askings=askings, dormant=dormant))
         return json_response(site.state.history.losses)
 
     def _uncopied(self) -> str:
@@ -137,18 +138,23 @@ class SiteRoutes:
     async def _check_versions_are_spared(self, leaving: tuple[str, ...]) -> None:
         """A site that can still be copied from must not take the last copy of a version along."""
         site = self._site
+        staying = [peer for peer in site.peers if peer not in leaving]
+        await site.propose(Spare(leaving))
 
         def only_there() -> list[str]:
             return [
                 f"version {version.number} of model {model}"
                 for model, offers in site.state.offered.items()
                 for version in site.state.kept_once(model)
-                if any(version in offers.get(peer, ()) for peer in leaving)
+                if not any(version in offers.get(peer, ()) for peer in staying)
                 and not site.versions.published(model, version.number)
             ]
 
         members = [peer for peer in leaving if peer in site.peers]
-        if only_there() and await site.ask_leader(SHOW, members) != members and only_there():
+        if not only_there() or await site.ask_leader(SHOW, members) == members:
+            return
+        await wait_at_most(site.host.log.until(lambda: not only_there()), SETTLING_S)
+        if only_there():
             raise NotReady(
                 f"site {site.name} is still copying {only_there()[0]}, which no other remaining "
                 "site has; run this again once `farspan version list` shows it"

@@ -112,6 +112,7 @@ class Jobs(Struct):
     wanted: dict[str, VersionName] = field(default_factory=dict)  # by model, to copy from them
     # By model and other site: the versions that it kept when it was last asked.
     offered: dict[str, dict[str, list[VersionName]]] = field(default_factory=dict)
+    leaving: list[str] = field(default_factory=list)  # sites whose copies of those do not count
     held_choices: dict[str, dict[str, Choice]] = field(default_factory=dict)  # by site and model
 
     def model(self, name: str) -> Model:
@@ -170,10 +171,12 @@ class Jobs(Struct):
         return bool(recollected or (wanted and wanted.job == job.definition.job))
 
     def kept_once(self, model: str) -> list[VersionName]:
-        """The versions that only one other site has offered, newest first."""
-        offers, retired = self.offered.get(model, {}).items(), self.membership.retired()
-        counts = Counter(each for peer, kept in offers if peer not in retired for each in kept)
-        return sorted((each for each, count in counts.items() if count == 1), reverse=True)
+        """The offered versions that at most one other site will go on keeping, newest first."""
+        counts, retired = Counter[VersionName](), self.membership.retired()
+        for peer, kept in self.offered.get(model, {}).items():
+            for version in kept if peer not in retired else ():
+                counts[version] += peer not in self.leaving
+        return sorted((each for each, count in counts.items() if count <= 1), reverse=True)
 
     def undecided(self, home: str | None = None) -> list[Job]:
         """Oldest first."""

@@ -49,6 +49,7 @@ from farspan.jobs.commands import (
     Restored,
     Revise,
     Settle,
+    Spare,
     Withdraw,
     WithdrawConsent,
 )
@@ -144,11 +145,11 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             state.history.forfeit(site, deleted, entry.time_us)
             if refuses:
                 _refuse_after_loss(state, 0)
-        case Settle(settlement, last_changes_us, unwitnessed, once, askings):
+        case Settle(settlement, last_changes_us, unwitnessed, once, askings, dormant):
             state.check_caught_up()
             if askings not in (None, state.askings):
                 raise NotReady("this site has just learnt more of its past; try again")
-            state.recovery.settle()
+            state.recovery.settle(dormant)
             if unwitnessed and not (once and _is_recorded(state, unwitnessed, last_changes_us)):
                 state.history.losses += (replace(unwitnessed, found_us=entry.time_us),)
             state.history.settle(replace(settlement, time_us=entry.time_us), last_changes_us)
@@ -173,6 +174,8 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
                 del state.wanted[model]
             for peer, kept in state.offered.get(model, {}).items():
                 state.offered[model][peer] = [other for other in kept if other != version]
+        case Spare(leaving):
+            state.leaving = sorted({*state.leaving, *leaving})
         case GiveConsent() | HearView():
             _change_sites(state, command, entry)
             closing_rules.follow_owners(state)
@@ -205,14 +208,13 @@ def _ask_again(state: Jobs, peer: str) -> None:
 
 
 def _owe(state: Jobs, command: Owe, entry: Entry) -> None:
-    settled = set(state.recovery.settled)
-    if notes := [note for note in command.lost.notes if note not in settled]:
-        state.recovery.owe(command.dataset, command.peer, replace(command.lost, notes=notes))
-        if not state.history.open_loss():
-            since_us = min(note.time_us for note in notes)
-            state.history.reopen(command.site, command.peer, since_us, entry.time_us)
-            state.ask(command.peers)
-            _refuse_after_loss(state, 0)
+    state.recovery.owe(command.dataset, command.peer, command.lost)
+    news = set(command.lost.notes).difference(state.recovery.settled)
+    if news and not state.history.open_loss():
+        witness = command.peer if command.peer in command.peers else command.site
+        state.history.reopen(command.site, witness, min(n.time_us for n in news), entry.time_us)
+        state.ask(command.peers)
+        _refuse_after_loss(state, 0)
 
 
 def _follow_loss(

@@ -49,6 +49,8 @@ class Erasing:
         self._intake = intake
         self._batches = batches
         self.newer_than: NewerThan = lambda *_: asyncio.sleep(0, [])
+        self.may_be_behind: Callable[[], bool] = lambda: False
+        """Whether the site has yet to learn if it has lost any readmissions."""
 
     async def erase(
         self, dataset: Dataset, batch_id: str, batch: Batch, within_s: float
@@ -65,7 +67,8 @@ class Erasing:
         for _ in range(ATTEMPTS):
             archives_seen = await archives.bring_back(store, name, [batch_id])
             ledger = store.state.ledger(name)
-            unsure = ledger.erased or store.state.replaying  # either may yet readmit some
+            # An upgrade or a replay may yet readmit some of the keys that are barred now.
+            unsure = ledger.erased or store.state.replaying or self.may_be_behind()
             bars = [] if unsure else list(ledger.bars)
             keys = await self._host.io(_keys, hashes, bars, None)
             searched_index, holding = await self._staged_with(name, keys, hashes)
