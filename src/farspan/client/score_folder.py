@@ -2,15 +2,19 @@
 
 Parts gather in a hidden draft beside the folder, from which an interrupted run goes on. On a disk,
 the draft is then renamed. A store moves one object at a time, so meanwhile the folder has a file
-that no Parquet reader accepts.
+that no Parquet reader accepts. A store has no locks either: see `ScoreFolder._copy_in`.
 """
 
 import hashlib
 import os
 import re
+import secrets
+import shutil
+import stat
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
+from itertools import chain
 from pathlib import Path, PurePosixPath
 from typing import Any, Literal
 
@@ -20,14 +24,15 @@ from pyarrow.fs import FileType
 
 from farspan.client.export import make_output_folder
 from farspan.disk import sync_path
-from farspan.errors import EXIT_RETRY, BadInput, Conflict, FarspanError, Unavailable
+from farspan.errors import EXIT_RETRY, BadInput, FarspanError, Unavailable
 from farspan.failpoints import failpoint
-from farspan.inputs.files import File, locate
+from farspan.inputs.files import File, is_denial, locate, may_pass
 from farspan.scores.api import Plan
 
 ABOUT, SUCCESS, INCOMPLETE = "_farspan.json", "_SUCCESS", "INCOMPLETE"
 _OWN = re.compile(
-    rf"(part-\d{{5,}}-[0-9a-f]{{16}}\.parquet|{ABOUT}|{SUCCESS}|{INCOMPLETE})(\.tmp)?"
+    rf"((part-\d{{5,}}|{INCOMPLETE})-[0-9a-f]{{16}}\.parquet|{INCOMPLETE}"
+    rf"|({ABOUT}|{SUCCESS})(\.[0-9a-f]{{16}})?)(\.tmp)?"
 )
 
 
@@ -39,6 +44,7 @@ class About(msgspec.Struct, frozen=True, kw_only=True):
     top: int
     alignment: str | None  # a digest of the map to other axes
     plan: Plan
+    draft: str | msgspec.UnsetType = msgspec.UNSET  # random in a store, so no part's name recurs
 
     def file_of(self, part: int) -> str:
         """Two runs that differ never share a name, so their parts cannot be mixed."""
@@ -68,8 +74,10 @@ class ScoreFolder:
                 raise BadInput(f"there is no bucket {bucket.path}, for {folder}")
             for each in folder, self._draft, self._old:
                 self._own_files(each)
-        except OSError as error:
-            raise BadInput(f"cannot look into {folder}: {error}") from None
+        except OSError as error:  # another run may have moved a folder meanwhile
+            passes = may_pass(error, folder.name) or isinstance(error, FileNotFoundError)
+            kind = Unavailable if passes else BadInput
+            raise kind(f"cannot look into {folder}: {error}") from None
 
     @contextmanager
     def drafting(self, wanted: About) -> Iterator[About]:
@@ -77,13 +85,14 @@ class ScoreFolder:
 
         An error that no retry can mend removes it.
         """
-        with self._as_unavailable(), self._locked():
+        with self._naming_faults(), self._locked():
             about = self._earlier_run(wanted)
             try:
                 if about is None:
                     self._empty(self._draft)
-                    with self._new_file(ABOUT) as file:
-                        file.write(msgspec.json.format(msgspec.json.encode(wanted)))
+                    if not self._draft.is_local:
+                        wanted = msgspec.structs.replace(wanted, draft=secrets.token_hex(8))
+                    self._write_about(wanted, ABOUT)
                 yield about or wanted
             except FarspanError as error:
                 if error.exit_code != EXIT_RETRY:
@@ -94,12 +103,17 @@ class ScoreFolder:
         done = set(self._own_files(self._draft))
         return [part for part in range(about.plan.parts) if about.file_of(part) not in done]
 
-    def add(self, about: About, part: int, table: Any) -> None:
-        """Floats gain nothing from a dictionary or compression."""
+    def add(self, about: About, part: int, tables: Iterator[Any]) -> None:
+        """Write one or more tables as a part. Floats gain nothing from compression."""
         compression = {"key": "zstd", "picks.list.element": "zstd"}
         options = {"use_dictionary": False, "write_statistics": False, "write_batch_size": 2**14}
-        with self._new_file(about.file_of(part)) as file:
-            pq.write_table(table, file, compression=compression, **options)
+        first = next(tables)
+        with (
+            self._new_file(about.file_of(part)) as file,
+            pq.ParquetWriter(file, first.schema, compression=compression, **options) as writer,
+        ):
+            for table in chain([first], tables):
+                writer.write_table(table)
 
     def rows_in(self, about: About, part: int) -> int:
         with (self._draft / about.file_of(part)).open() as file:
@@ -107,19 +121,21 @@ class ScoreFolder:
 
     def commit(self, about: About) -> None:
         """Put the draft in the place of any earlier scores."""
-        names = [*map(about.file_of, range(about.plan.parts)), ABOUT, SUCCESS]
-        with self._new_file(SUCCESS):
+        parts = [*map(about.file_of, range(about.plan.parts))]
+        turn = "" if self._folder.is_local else f".{secrets.token_hex(8)}"
+        self._write_about(about, ABOUT + turn)
+        with self._new_file(SUCCESS + turn):
             pass
-        found = self._own_files(self._draft)
-        if not set(names) <= set(found):
+        names, found = {*parts, ABOUT, ABOUT + turn, SUCCESS + turn}, self._own_files(self._draft)
+        if not names <= set(found):
             raise Unavailable(f"another run has changed {self._draft}; run this one again")
-        self._delete(self._draft, set(found) - set(names))
-        earlier = self._own_files(self._folder)
+        self._delete(self._draft, set(found) - names)
+        earlier = set(self._own_files(self._folder))
         failpoint("scores.before_commit")
         if self._folder.is_local:
             self._rename()
         else:
-            self._copy_in(names, earlier)
+            self._copy_in(parts, earlier, turn)
         failpoint("scores.after_commit")
 
     def _rename(self) -> None:
@@ -133,18 +149,36 @@ class ScoreFolder:
         sync_path(folder.parent)
         self._remove(self._old)
 
-    def _copy_in(self, names: list[str], earlier: list[str]) -> None:
-        """The draft stays whole until the end, so that a rerun only repeats this."""
-        with self._system.open_output_stream(str(self._folder.path / INCOMPLETE)) as file:
-            file.write(b"farspan score has not finished; run it again\n")
-        self._delete(self._folder, {SUCCESS} & set(earlier))
-        self._delete(self._folder, set(earlier) - {SUCCESS, INCOMPLETE})
-        for name in names:
-            if name == SUCCESS:
-                self._delete(self._folder, {INCOMPLETE})
-            self._system.copy_file(str(self._draft.path / name), str(self._folder.path / name))
-            failpoint("scores.in_commit")
-        self._remove(self._draft)
+    def _copy_in(self, parts: list[str], earlier: set[str], turn: str) -> None:
+        """The draft stays whole until the end, so that a rerun only repeats this.
+
+        A run that another has overtaken can spoil nothing. All that it adds is a copy from the
+        draft, where the later run has deleted the sources. And it deletes only what it listed
+        before its first copy, so no part or marker of the later run.
+        """
+
+        def copy(source: str, name: str) -> None:
+            self._system.copy_file(str(self._draft.path / source), str(self._folder.path / name))
+
+        # Readers that are given `*.parquet`, or look for that themselves, meet only the first.
+        markers = [f"{INCOMPLETE}-{turn[1:]}.parquet", INCOMPLETE]
+        if earlier != {*parts, ABOUT, SUCCESS}:  # or else a run with the same draft has done it
+            for name in markers:
+                copy(ABOUT + turn, name)
+            self._delete(self._folder, {SUCCESS} & earlier)
+            self._delete(self._folder, earlier - {*parts, *markers, ABOUT, SUCCESS})
+            for name in parts:
+                copy(name, name)
+                failpoint("scores.in_commit")
+            copy(ABOUT + turn, ABOUT)
+            self._delete(self._folder, set(markers))
+            copy(SUCCESS + turn, SUCCESS)
+        with suppress(FileNotFoundError):  # that other run removes it too
+            self._remove(self._draft)
+
+    def _write_about(self, about: About, name: str) -> None:
+        with self._new_file(name) as file:
+            file.write(msgspec.json.format(msgspec.json.encode(about)))
 
     def _earlier_run(self, wanted: About) -> About | None:
         """The number of parts may differ, since it follows the files that hold the rows."""
@@ -153,7 +187,10 @@ class ScoreFolder:
         with suppress(msgspec.DecodeError), (self._draft / ABOUT).open() as file:
             about = msgspec.json.decode(file.read(), type=About)
             same_rows = about.plan.scope == wanted.plan.scope
-            if same_rows and msgspec.structs.replace(about, plan=wanted.plan) == wanted:
+            if (
+                same_rows
+                and msgspec.structs.replace(about, plan=wanted.plan, draft=wanted.draft) == wanted
+            ):
                 return about
         return None
 
@@ -195,7 +232,7 @@ class ScoreFolder:
 
     @contextmanager
     def _locked(self) -> Iterator[None]:
-        """A store has no locks. There, the later of two different runs makes the earlier fail."""
+        """A store has no locks. There, the later of two runs makes the earlier fail."""
         import fcntl
 
         with ExitStack() as stack:
@@ -204,13 +241,35 @@ class ScoreFolder:
                 stack.callback(os.close, descriptor := os.open(self._draft.path, os.O_RDONLY))
                 try:
                     fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    is_own = os.path.samestat(os.fstat(descriptor), os.stat(self._draft.path))
                 except BlockingIOError:
-                    raise Conflict(f"another run is writing scores to {self._folder}") from None
+                    is_own = False
+                if not is_own:
+                    raise Unavailable(f"another run is writing scores to {self._folder}")
+                self._copy_permissions()
             yield
 
+    def _copy_permissions(self) -> None:
+        """Give the draft the owner, group, mode and ACLs of the folder that it is to replace."""
+        folders = (each.path for each in (self._folder, self._old) if os.path.isdir(each.path))
+        if not (folder := next(folders, None)):
+            return
+        status, draft = os.stat(folder), self._draft.path
+        if os.geteuid() not in (0, os.stat(draft).st_uid):
+            return  # the account that began the draft has done it
+        mode = stat.S_IMODE(status.st_mode) | stat.S_IRWXU
+        with suppress(PermissionError):
+            os.chown(draft, -1, status.st_gid)
+            os.chown(draft, status.st_uid, -1)
+        if os.stat(draft).st_gid != status.st_gid:  # another group gets only what everybody gets
+            mode = mode & ~stat.S_IRWXG | (mode & stat.S_IRWXO) << 3
+        shutil.copystat(folder, draft)
+        os.chmod(draft, mode)
+
     @contextmanager
-    def _as_unavailable(self) -> Iterator[None]:
+    def _naming_faults(self) -> Iterator[None]:
         try:
             yield
         except OSError as error:
-            raise Unavailable(f"cannot write to {self._folder}: {error}") from error
+            kind = BadInput if is_denial(error) else Unavailable
+            raise kind(f"cannot write to {self._folder}: {error}") from error

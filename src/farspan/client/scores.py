@@ -3,6 +3,7 @@
 import hashlib
 import heapq
 import os
+import queue
 import threading
 import time
 from collections import deque
@@ -49,7 +50,9 @@ if TYPE_CHECKING:
     from farspan.client.axes import Aligned, Axes
 
 PARTS_A_NODE, MOST_PARTS_AT_ONCE = 2, 32
-PART_TIMEOUT_S = 3600.0  # a node that has stopped is noticed within seconds all the same
+PART_TIMEOUT_S = 3600.0
+PATIENCE_S, PATIENCE_TIMES = 20.0, 10  # before another node is asked too; times the slowest answer
+_GROUP_BYTES = 2**26  # of picks, in a row group
 _HEDGED_KEYS = 16
 
 OnProgress = Callable[[int, int], None]
@@ -82,6 +85,7 @@ class ScoresClient:
 
     def __init__(self, connection: Connection) -> None:
         self._connection = connection
+        self._slowest_s = 0.0
 
     def write(
         self,
@@ -104,7 +108,7 @@ class ScoresClient:
 
         _check_range("top", top, 0, MAX_PICKS)
         folder = ScoreFolder(out)
-        plan = self._plan(model, version, current)
+        plan = self._plan(model, version, current, top)
         with self._opened(model, plan) as opened:
             aligned = None if aligned_to is None else opened.aligned_to(aligned_to)
             wanted = About(
@@ -120,9 +124,9 @@ class ScoresClient:
                 def write_part(part: int, worker: int) -> None:
                     request = PartRequest(plan=about.plan, part=part, top=top)
                     body = self._ask(model, opened.version, "part", request, worker)
-                    table = _table(Part.decode(body, opened.n_components_, top), opened, aligned)
-                    folder.add(about, part, table)
-                    rows.append(len(table))
+                    scored = Part.decode(body, opened.n_components_, top)
+                    folder.add(about, part, _tables(scored, opened, aligned))
+                    rows.append(len(scored.keys))
 
                 self._for_each(missing, write_part, lambda left: on_progress(parts - left, parts))
                 folder.commit(about)
@@ -238,17 +242,41 @@ class ScoresClient:
         catalogue = SiteCatalogue(self._connection, opened.manifest)
         return Model(PinnedVersion(self._connection, opened, cache_bytes=0), catalogue)
 
-    def _plan(self, model: str, version: int | None, current: bool) -> Plan:
+    def _plan(self, model: str, version: int | None, current: bool, top: int = 0) -> Plan:
         with self._naming_unknown(model):
-            body = self._ask(model, version, "plan", Choice(current=current))
+            body = self._ask(model, version, "plan", Choice(current=current, top=top))
         plan: Plan = decode_answer(body, Plan)
         return plan
 
     def _ask(
         self, model: str, version: int | None, what: str, request: object, worker: int = 0
     ) -> bytes:
-        """The work may take long, so the time for retries counts from its first failure."""
+        """A node, its disk or the connection may hang. If it is late, the next is asked too."""
         path = _path(model, version, what)
+        outcomes: queue.SimpleQueue[tuple[bytes, float] | Exception] = queue.SimpleQueue()
+
+        def attempt(node: int) -> None:
+            start_s = time.monotonic()
+            try:
+                outcomes.put((self._request(path, request, node), time.monotonic() - start_s))
+            except Exception as error:
+                outcomes.put(error)
+
+        patience_s = PATIENCE_S + PATIENCE_TIMES * self._slowest_s
+        while True:
+            threading.Thread(target=attempt, args=[worker], daemon=True).start()
+            try:
+                outcome = outcomes.get(timeout=patience_s)
+            except queue.Empty:
+                worker, patience_s = worker + 1, 2 * patience_s
+                continue
+            if isinstance(outcome, Exception):
+                raise outcome
+            self._slowest_s = max(self._slowest_s, outcome[1])
+            return outcome[0]
+
+    def _request(self, path: str, request: object, worker: int) -> bytes:
+        """The work may take long, so the time for retries counts from its first failure."""
         deadline_s = None
         while True:
             try:
@@ -291,7 +319,8 @@ class ScoresClient:
                     waiting.clear()
 
 
-def _table(part: Part, model: Model, aligned: "Aligned | None") -> Any:
+def _tables(part: Part, model: Model, aligned: "Aligned | None") -> Iterator[Any]:
+    """A part in pieces, since the names of its picks take far more room than their columns."""
     import pyarrow as pa
 
     keys, scores = part.keys, part.scores
@@ -303,13 +332,20 @@ def _table(part: Part, model: Model, aligned: "Aligned | None") -> Any:
         "scores": pa.FixedSizeListArray.from_arrays(scores.ravel(), scores.shape[1]),
         "anomaly": part.anomaly,
     }
-    if part.picks.shape[1]:
-        real = part.picks != NO_PICK
-        used, places = np.unique(part.picks[real], return_inverse=True)
-        kind = pa.string() if model.names.has_catalogue else pa.int64()
-        items = pa.array(model.names.of(used.tolist()), kind).take(places)
-        columns["picks"] = pa.ListArray.from_arrays(offsets_of(real.sum(axis=1)), items)
-    return pa.table(columns)
+    table, top = pa.table(columns), part.picks.shape[1]
+    if not top:
+        yield table
+        return
+    used = np.unique(part.picks[part.picks != NO_PICK])
+    names = model.names.of(used.tolist())
+    items = pa.array(names, pa.string() if model.names.has_catalogue else pa.int64())
+    pick_bytes = 8 + max((len(str(name).encode()) for name in names), default=0)
+    step = max(1, _GROUP_BYTES // (top * pick_bytes))
+    for start in range(0, len(table) or 1, step):
+        real = (picks := part.picks[start : start + step]) != NO_PICK
+        chosen = items.take(used.searchsorted(picks[real]))
+        lists = pa.ListArray.from_arrays(offsets_of(real.sum(axis=1)), chosen)
+        yield table.slice(start, step).append_column("picks", lists)
 
 
 def _digest(aligned: "Aligned") -> str:

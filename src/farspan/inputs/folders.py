@@ -16,7 +16,7 @@ from pyarrow.fs import FileType
 
 from farspan.errors import BadInput
 from farspan.inputs import partitions, unfinished
-from farspan.inputs.files import File, locate
+from farspan.inputs.files import File, is_denial, locate
 from farspan.inputs.manifests import Manifest, check_listed, manifests_in
 from farspan.inputs.partitions import Partition, is_date, is_partition
 from farspan.inputs.roles import is_time, role_of
@@ -34,7 +34,6 @@ TABLE_FORMATS = {
     "the output of a Spark stream": r"_spark_metadata",
 }
 MARKERS = (DELTA_LOG, ".hoodie", "_spark_metadata", "metadata", "snapshot")  # to look for by name
-DENIED = r"ACCESS_DENIED|PERMISSION_DENIED|Error: 403|AuthorizationPermissionMismatch"
 # What a file system or a desktop keeps in a folder.
 SYSTEM = (
     r"lost\+found|\$RECYCLE\.BIN|System Volume Information|[#@](recycle|eaDir)|__MACOSX"
@@ -301,5 +300,5 @@ def _unless_denied() -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        if not isinstance(error, PermissionError) and not re.search(DENIED, str(error)):
+        if not is_denial(error):
             raise

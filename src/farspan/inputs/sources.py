@@ -27,7 +27,7 @@ from farspan.inputs.choice import (
 from farspan.inputs.delimited import open_delimited
 from farspan.inputs.delta import open_delta
 from farspan.inputs.entries import Entries, Source
-from farspan.inputs.files import URL, File, State, locate, shown
+from farspan.inputs.files import File, State, locate, may_pass, one_line, shown
 from farspan.inputs.folders import Found, Walker, may_have_failed
 from farspan.inputs.matrix_market import open_matrix_market
 from farspan.inputs.options import Format, ReadOptions, UsersOnly
@@ -70,13 +70,6 @@ DAMAGE = (
     zlib.error,
     msgspec.DecodeError,
     pa.ArrowException,
-)
-# How the stores' clients word a failure that may pass.
-OUTAGE = (
-    r"AWS Error (NETWORK_CONNECTION|SLOW_DOWN|SERVICE_UNAVAILABLE|INTERNAL_FAILURE|THROTTLING"
-    r"|REQUEST_TIMEOUT)|(?i:status( code)?:? |Error: )(5\d\d|408|429)\b|[Ee]rror sending request"
-    r"|\b(UNAVAILABLE|DEADLINE_EXCEEDED|RESOURCE_EXHAUSTED)\b|Retry policy exhausted|timed out"
-    r"|(decoding|request or) response body|Fail to get a new connection|Connection (refused|reset)"
 )
 
 
@@ -296,13 +289,10 @@ def naming_damage(name: str, kind: str) -> Iterator[None]:
         yield
     except DAMAGE as error:
         cause: BaseException | None = error
-        while cause and URL.fullmatch(name):  # `zipfile` hides the error that it met
-            if re.search(OUTAGE, text := _one_line(cause)):
-                raise Unavailable(f"the store of {name} does not answer: {text}") from error
+        while cause:  # `zipfile` hides the error that it met
+            if may_pass(cause, name):
+                raise Unavailable(
+                    f"the store of {name} does not answer: {one_line(cause)}"
+                ) from error
             cause = cause.__context__
-        raise BadInput(f"{name} cannot be read as {kind}: {_one_line(error)}") from error
-
-
-def _one_line(error: BaseException) -> str:
-    """deltalake breaks its messages at each colon, with a coloured arrow."""
-    return re.sub(r"\s*\x1b\[31m.\x1b\[0m\s*", ": ", str(error))
+        raise BadInput(f"{name} cannot be read as {kind}: {one_line(error)}") from error

@@ -38,6 +38,7 @@ class Choice(Spec, frozen=True, kw_only=True):
     """Which rows to score."""
 
     current: bool = False  # the site's rows as they are now, and not those of the version's cut
+    top: Top = 0  # the picks for each row that the parts must have room for
 
 
 class Scope(Spec, frozen=True, kw_only=True):

@@ -50,6 +50,7 @@ PARTS_AT_ONCE = 2  # so that one is computed while another is read or sent
 LOOKUPS_AT_ONCE = 4  # which leaves half of the disk's threads free
 _PART_SHARE = 8  # of the memory budget
 _ENTRY_BYTES, _SCORE_BYTES, _ROW_BYTES = 32, 40, 2048  # that a part needs, for each
+_PICK_BYTES = 32
 _MOST_THREAD_ENTRIES, _MOST_ANSWER_BYTES = 2**24, 2**25
 _LEAST_PART_ENTRIES = 2**18  # worth a node of its own
 _MOST_SAMPLED_PARTS = 64
@@ -92,7 +93,7 @@ class ScoreService:
             erased_us=keyed.last_erasure_us(dataset),
         )
         rows, entries = self._rows.size_bound(self._cut(manifest, scope))
-        parts = self._parts_for(rows, entries, manifest.solution.k)
+        parts = self._parts_for(rows, entries, manifest.solution.k, choice.top)
         norms = await self._norms(held, scope, max(parts, _parts_of(rows, anomaly.NORM_ROWS)))
         return json_response(Plan(scope=scope, parts=parts, norms=norms))
 
@@ -101,7 +102,7 @@ class ScoreService:
         plan = asked.plan
         async with self._parts:
             failpoint("scores.before_part")
-            keys, scorer = await self._scorer(held, plan.scope, asked.part, plan.parts)
+            keys, scorer = await self._scorer(held, plan.scope, asked.part, plan.parts, asked.top)
             scores, signals, picks = await scorer.everything(asked.top)
 
             def encode() -> bytes:
@@ -232,16 +233,16 @@ class ScoreService:
         raise _gone(manifest, cause)
 
     async def _scorer(
-        self, held: Held, scope: Scope, part: int, parts: int
+        self, held: Held, scope: Scope, part: int, parts: int, top: int = 0
     ) -> tuple[Texts, Scorer]:
-        (items, rows), host = await self._read(held, scope, part, parts), self._host
+        (items, rows), host = await self._read(held, scope, part, parts, top), self._host
         return rows.keys, Scorer(items, rows.shard, host.compute, host.config.threads)
 
     async def _read(
-        self, held: Held, scope: Scope, part: int, parts: int
+        self, held: Held, scope: Scope, part: int, parts: int, top: int = 0
     ) -> tuple[Items, KeyedRows]:
         cut = self._cut(held.manifest, scope)
-        if parts < self._parts_for(*self._rows.size_bound(cut), held.manifest.solution.k) // 8:
+        if parts < self._parts_for(*self._rows.size_bound(cut), held.manifest.solution.k, top) // 8:
             raise BadInput(
                 f"{parts} parts are too large for this node's memory; ask for a new plan"
             )
@@ -262,13 +263,14 @@ class ScoreService:
                 break
         return await self._host.compute(anomaly.norms_of, signals[: anomaly.NORM_ROWS])
 
-    def _parts_for(self, rows: int, entries: int, k: int) -> int:
+    def _parts_for(self, rows: int, entries: int, k: int, top: int) -> int:
         """Large ones, since each reads all loadings, but enough for every node."""
         config, nodes = self._host.config, len(self._host.log.members())
         room_bytes = config.memory_bytes // _PART_SHARE
         most_entries = min(room_bytes // _ENTRY_BYTES, config.threads * _MOST_THREAD_ENTRIES)
         most_rows = min(
-            room_bytes // (_SCORE_BYTES * k + _ROW_BYTES), _MOST_ANSWER_BYTES // (4 * k)
+            room_bytes // (_SCORE_BYTES * k + _PICK_BYTES * top + _ROW_BYTES),
+            _MOST_ANSWER_BYTES // (4 * (k + top)),
         )
         for_nodes = min(
             _parts_of(PARTS_AT_ONCE * nodes, 1), _parts_of(entries, _LEAST_PART_ENTRIES)
