@@ -5,7 +5,7 @@
 | how it showed | cause | fix |
 | --- | --- | --- |
 | An erased user came back as `1.2345678E7`. | The pattern for floats needed a sign in the exponent, which Java does not print. | With a decimal mark, any exponent counts. `12e345` may be hexadecimal, and still loads. |
-| `null` among UUIDs became one heavy user, and one word among the ids let `7.0` through. | Both were looked for only if all other ids were numbers. | Most numbers are enough. A gap is also refused if no other id is a word, or most are codes of one length. |
+| `null` among UUIDs became one heavy user, and one word among the ids let `7.0` through. | Both were looked for only if all other ids were numbers. | Hashes count as numbers do. For users, most are enough, and a gap is also refused if no other id is a word. |
 | Days in float32, and a day's last nanosecond, landed on other days. | Every number went through float64's text. | Digits are read as integers. float32, and text with an exponent, are refused. |
 | A Parquet part of 0 bytes made `--full` drop half of the users. | `_SUCCESS` excused any empty file. | It excuses only plain CSV and svmlight, and not in a load that drops rows. |
 | A part that was cut within its last value loaded. | Nothing shows it in a file by itself. | Beside `_SUCCESS`, the last line must end. A lone file still cannot be told from a sound one. |
@@ -25,7 +25,9 @@
 | An erasure of a table with only users was refused. | It was opened as any load. | It reads the users alone. |
 | An archived object gave exit code 75. | Arrow writes a store's error into the read's buffer, and we read 8 bytes to name the cause. | We read 64 KiB. An object shorter than the error still gives 75. |
 
-**Tried and dropped.** Refusing an empty CSV part beside parts with headers, and gap words as the
+**Tried and dropped.** A first version also refused `1e5`, and an item `NA` among names of one
+length. Two older tests showed that both are real names, so items keep the stricter evidence.
+Refusing an empty CSV part beside parts with headers, and gap words as the
 only items: the tests have sound exports of both kinds. A pipe is no rival to a comma, because of
 ids such as `auth0|17`.
 

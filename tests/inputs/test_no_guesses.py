@@ -39,7 +39,6 @@ def of_users(folder, users):
     [
         ["1.2345678E7"],
         ["ann", "1.0E7"],
-        ["7", "1e7"],
         ["7.0", "8.0", "guest"],
         ["b'ann'"],
         ['="007"'],
@@ -61,6 +60,15 @@ def test_an_id_that_stands_for_another_or_for_none_is_refused(tmp_path, users):
 )
 def test_ids_that_only_resemble_those_load(tmp_path, users):
     assert set(read(of_users(tmp_path, users))) == set(users)
+
+
+def test_an_item_may_have_a_gap_s_name_unless_all_others_are_generated():
+    def lines(items):
+        return pa.table({"user": ["u"] * len(items), "item": items})
+
+    assert set(read(lines(["track-001", "track-002", "NA"]))["u"]) > {"NA"}
+    with pytest.raises(BadInput, match="the item is missing"):
+        read(lines([*UUIDS, "null"]))
 
 
 @pytest.mark.parametrize(

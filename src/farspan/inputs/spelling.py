@@ -19,7 +19,8 @@ INVISIBLE = "has a null, no-break or zero-width character, and would not match o
 DECOMPOSED = "is not in Unicode's composed form (NFC), and would not match one that looks alike"
 WRAPPED = "is wrapped as Python prints bytes or a spreadsheet a formula, unlike the plain one"
 LISTED = "is a printed list, which must be exploded into one line for each user and item"
-NUMBER = r"^[+-]?\d([\d.,' ]*|[eE]\d\d?)$"
+NUMBER = r"^[+-]?\d[\d.,' ]*$"
+HASH = r"^[0-9a-fA-F-]{16,}$"  # or a UUID
 GAP = r"^(?i:na|n/a|nan|null|none|nil|undefined)$"
 ANYWHERE = {
     r"^(\\{1,2}N|NULL|#(N/A|DIV/0!|VALUE!|REF!|NAME\?|NUM!|NULL!)|<NA>|\(null\))$": MISSING,
@@ -28,11 +29,10 @@ ANYWHERE = {
     r"""^(b'.*'|=".*")$""": WRAPPED,
     r"""^[\[{]\s*(['"](?s:.*)['"\d]|\d+([,\s]+\d+)+)[\]}]$""": LISTED,
 }
-WHOLE_FLOAT = r"^[+-]?(\d+[.,]0*|\d{1,3}([, ']\d{3})+|\d[eE]\d\d?)$"  # among words, it is a name
+WHOLE_FLOAT = r"^[+-]?(\d+[.,]0*|\d{1,3}([, ']\d{3})+)$"  # among words, it is a name
 SUSPECT = "|".join([*ANYWHERE, GAP, WHOLE_FLOAT, r"[^\x00-\x{2ff}]"])  # Latin letters are composed
 _OPENS_A_PATTERN = np.isin(np.arange(128), list(b"0123456789+-\\#<(=nN[{"))
 _OPENINGS = ("b'", "undef", "Undef", "UNDEF")
-CODE_BYTES = 8  # names of this length or more are not all equally long by chance
 TOTAL = r"(?i)(grand )?totals?:?|sum|summe|gesamt(ergebnis)?"
 TWIN_SAMPLE = 10_000  # ids of each block
 
@@ -103,14 +103,15 @@ def _may_be_suspect(ids: pa.Array) -> bool:
 def _damaged(distinct: pa.Array, role: str) -> dict[str, str]:
     """The first id with each kind of damage, and that kind."""
     others = distinct.filter(pc.invert(pc.match_substring_regex(distinct, GAP)))
-    are_numbers = 2 * len(_matching(others, NUMBER)) > len(others)
+    # An item may have any name. Users' ids come from one generator, but for a few such as `guest`.
+    enough = len(others) // 2 + 1 if role == "user" else max(len(others), 1)
     patterns = dict(ANYWHERE)
-    if are_numbers:
+    if len(_matching(others, NUMBER)) >= enough:
         patterns[WHOLE_FLOAT] = REWRITTEN
-    if len(others) < len(distinct) and (
-        (are_numbers or _are_codes(others)) if len(others) else role == "user"
-    ):  # in a sorted export, the lines without a user fill whole blocks
-        patterns[GAP] = MISSING
+    if len(others) < len(distinct):
+        has_no_word = role == "user" and len(_matching(others, r"[\d@]|^\S{16,}$")) == len(others)
+        if has_no_word or len(_matching(others, f"{NUMBER}|{HASH}")) >= enough:
+            patterns[GAP] = MISSING
     found = {
         text: cause
         for pattern, cause in patterns.items()
@@ -120,14 +121,6 @@ def _damaged(distinct: pa.Array, role: str) -> dict[str, str]:
         if not unicodedata.is_normalized("NFC", text):
             return found | {text: DECOMPOSED}
     return found
-
-
-def _are_codes(distinct: pa.Array) -> bool:
-    """Whether a word such as `nan` cannot be one of them: none is a word, or most are hashes."""
-    if not pc.match_substring_regex(distinct, r"[\d@]").false_count:
-        return True
-    usual = pc.mode(pc.binary_length(distinct))[0].as_py()
-    return bool(usual["mode"] >= CODE_BYTES and 2 * usual["count"] > max(len(distinct), 2))
 
 
 def _twins(distinct: pa.Array) -> list[str]:
