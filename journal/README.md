@@ -194,6 +194,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Users and items changed places](bug-swapped-users-and-items.md)
 - [A sorted table's file, and three lesser faults](bug-two-readings-left.md)
 - [The reader guessed where two readings fitted](bug-guessing-reader.md)
+- [A folder of scores had `_SUCCESS` and a quarter of the users](bug-partial-scores-called-whole.md)
 
 </details>
 

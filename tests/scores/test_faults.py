@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import threading
 
 import pytest
 
@@ -77,6 +78,29 @@ def test_and_those_of_one_that_freezes(sites, model, tmp_path):
     check(read(tmp_path / "out"), model, KEYS, X)
 
 
+@pytest.mark.parametrize("what", ["plan", "part"])
+def test_and_a_request_that_a_live_node_never_answers(sites, model, tmp_path, monkeypatch, what):
+    first, ended, request = threading.Lock(), threading.Event(), Connection.request
+
+    def hang_once(connection, verb, path, **options):
+        if path.endswith(what) and first.acquire(blocking=False):
+            ended.wait(120)
+            raise AssertionError("the run waited for this request")
+        return request(connection, verb, path, **options)
+
+    monkeypatch.setattr(Connection, "request", hang_once)
+    monkeypatch.setattr("farspan.client.scores.PATIENCE_S", 2)
+    monkeypatch.setattr("farspan.client.scores.PATIENCE_TIMES", 0)
+    sites.scores.write("m", tmp_path / "out")
+    ended.set()
+    check(read(tmp_path / "out"), model, KEYS, X)
+
+
+def test_a_plan_has_room_for_its_picks(sites):
+    few, many = (sites.scores._plan("m", None, False, top).parts for top in (0, 1000))
+    assert many >= 8 * few
+
+
 def test_a_run_resumes_after_its_whole_site_was_down(sites, model, tmp_path):
     def kill(done, _):
         if done == 4:
@@ -117,8 +141,9 @@ def test_a_full_disk_keeps_the_parts_for_a_rerun(sites, tmp_path):
 def test_two_runs_do_not_share_a_folder(sites, tmp_path):
     def second(done, _):
         if not done:
-            with pytest.raises(Conflict, match="another run"):
+            with pytest.raises(Conflict, match="another run") as caught:
                 sites.scores.write("m", tmp_path / "out")
+            assert caught.value.exit_code == 75
 
     assert sites.scores.write("m", tmp_path / "out", on_progress=second).rows == ROWS
 

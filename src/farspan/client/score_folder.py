@@ -24,7 +24,7 @@ from pyarrow.fs import FileType
 
 from farspan.client.export import make_output_folder
 from farspan.disk import sync_path
-from farspan.errors import EXIT_RETRY, BadInput, FarspanError, Unavailable
+from farspan.errors import EXIT_RETRY, BadInput, Conflict, FarspanError, Unavailable
 from farspan.failpoints import failpoint
 from farspan.inputs.files import File, is_denial, locate, may_pass
 from farspan.scores.api import Plan
@@ -34,6 +34,10 @@ _OWN = re.compile(
     rf"((part-\d{{5,}}|{INCOMPLETE})-[0-9a-f]{{16}}\.parquet|{INCOMPLETE}"
     rf"|({ABOUT}|{SUCCESS})(\.[0-9a-f]{{16}})?)(\.tmp)?"
 )
+
+
+class InUse(Unavailable, Conflict):
+    """A conflict that ends with the other run, and so is worth a retry."""
 
 
 class About(msgspec.Struct, frozen=True, kw_only=True):
@@ -223,7 +227,8 @@ class ScoreFolder:
 
     def _delete(self, folder: File, names: set[str]) -> None:
         for name in sorted(names):
-            self._system.delete_file(str(folder.path / name))
+            with suppress(FileNotFoundError):  # another run was quicker
+                self._system.delete_file(str(folder.path / name))
 
     def _remove(self, folder: File) -> None:
         self._empty(folder)
@@ -245,7 +250,7 @@ class ScoreFolder:
                 except BlockingIOError:
                     is_own = False
                 if not is_own:
-                    raise Unavailable(f"another run is writing scores to {self._folder}")
+                    raise InUse(f"another run is writing scores to {self._folder}")
                 self._copy_permissions()
             yield
 

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from farspan.parameters import Floats
 from farspan.rows.texts import Texts
-from farspan.specs import Spec
+from farspan.specs import ADDED, Spec
 
 MAX_PICKS = 1000
 MAX_KEYS = 1000  # in one lookup
@@ -38,7 +38,7 @@ class Choice(Spec, frozen=True, kw_only=True):
     """Which rows to score."""
 
     current: bool = False  # the site's rows as they are now, and not those of the version's cut
-    top: Top = 0  # the picks for each row that the parts must have room for
+    top: Annotated[Top, ADDED] = 0  # the picks for each row that the parts must have room for
 
 
 class Scope(Spec, frozen=True, kw_only=True):

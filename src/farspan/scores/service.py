@@ -263,7 +263,7 @@ class ScoreService:
                 break
         return await self._host.compute(anomaly.norms_of, signals[: anomaly.NORM_ROWS])
 
-    def _parts_for(self, rows: int, entries: int, k: int, top: int) -> int:
+    def _parts_for(self, rows: int, entries: int, k: int, top: int = 0) -> int:
         """Large ones, since each reads all loadings, but enough for every node."""
         config, nodes = self._host.config, len(self._host.log.members())
         room_bytes = config.memory_bytes // _PART_SHARE
