@@ -268,6 +268,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A restored site paid again for jobs that no longer counted](bug-restored-site-paid-again.md)
 - [A deposed leader's cut stopped a window's expiry for good](bug-cut-of-a-deposed-leader.md)
 - [Why a restarted site still waits for every keeper](restart-without-a-keeper.md)
+- [Declaring a dataset stopped another one's nights](bug-new-dataset-revived-old-jobs.md)
 
 </details>
 

@@ -12,6 +12,7 @@ from farspan.exposure.books import NO_DAY, Bill, Witnessed
 from farspan.exposure.ledger import Ledger, Window
 from farspan.exposure.pacing import offer
 from farspan.jobs.api import JobRequest
+from farspan.rows.batch import Batch
 from farspan.rows.expiry import day_of
 from farspan.specs import COLD_ALLOWANCE, Allowance, ModelSpec
 from tests.exposure.test_books import LIMIT, LIMITS, START, purpose
@@ -143,3 +144,17 @@ async def test_a_short_window_refunds_nothing_while_a_longer_one_has_its_days(st
     assert budget(stage).standing("recent").nightly == budget(stage).standing("month").nightly
     pass_days(31)
     assert stage.spent("b", "month") == 0
+
+
+@on_stage()
+async def test_a_later_dataset_counts_lapsed_jobs_only_once_it_has_their_days(stage):
+    pass_days(0)
+    await declare(stage, "recent", window_days=2)
+    spent = await run(stage, "recent")
+    (day,) = (await budget(stage).testify())["recent"].exposure
+    pass_days(3)
+    await stage.rows["a"].create_dataset("month", columns=COLUMNS, window_days=30)
+    await stage.jobs["a"].wait_dataset_declared("month")
+    assert stage.spent("b", "month") == stage.spent("b", "recent") == 0
+    await stage.rows["b"].put("month", "old", Batch(["key"], [0, 1], [1], [1.0]), day=day)
+    assert (stage.spent("b", "month"), stage.spent("b", "recent")) == (pytest.approx(spent), 0)

@@ -206,6 +206,7 @@ class Books(Account):
     renewal: Renewal | None = None
     met_us: int = 0  # the last job's cutoff
     bounded: dict[str, Bounded] = {}  # by model, in its last job that came so far
+    longest_days: dict[date, int] = {}  # the ledger's window at a day's payments, if it was longer
     revision: int = 0  # how often an admin has renewed, separated or shared them
     statements: dict[str, Statement] = {}  # of other sites, by name
     # From earlier releases:

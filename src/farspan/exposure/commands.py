@@ -30,6 +30,7 @@ class Pay(Struct, tag=True):
     today: date = date.min
     time_us: int = 0
     longest_days: int = 0
+    first_day: date = NO_DAY
     limit: float | None = None  # these two stood for `limits`
     kept: float = 0.0
 
@@ -79,7 +80,7 @@ def apply(site: dict[str, Books], command: Command, entry: Entry) -> None:
             _pay(Ledger({name: books}, name, command.window), command, limits)
         case Pay():
             when = command.window, command.today, command.time_us, command.longest_days
-            ledger = Ledger(site, name, *when)
+            ledger = Ledger(site, name, *when, command.first_day)
             _pay(ledger, command, command.limits or [])
         case Renew():
             books = site.setdefault(name, Books.new())

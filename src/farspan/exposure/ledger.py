@@ -42,8 +42,9 @@ class Ledger:
     Without a `window`, the other datasets' windows are those of their last jobs, up to `today`.
     So one clock that leaps refunds nothing.
 
-    The same day's rows may be in all of the ledger's datasets. So every payment lasts for at least
-    the `longest_days` that any of their windows has.
+    The same day's rows may be in all of the ledger's datasets. So a new payment lasts for the
+    `longest_days` that any of their windows has. One from before this dataset was declared counts
+    against it too, unless that is older than the `first_day` of which it has rows.
     """
 
     site: dict[str, Books]
@@ -52,6 +53,7 @@ class Ledger:
     today: date = date.min
     time_us: int = 0
     longest_days: int = 0
+    first_day: date = NO_DAY
 
     @cached_property
     def own(self) -> Books:
@@ -83,11 +85,13 @@ class Ledger:
             )
             today = min(self.today, max(books.paid.keys() - {NO_DAY}, default=NO_DAY))
             today = self.window.today if self.window else today
-            days: float = max(books.window_days, self.longest_days)
+            days: float = books.window_days
             if name == self.dataset:  # declaring a shorter window ends nothing early
                 days = max(days, self.window.days) if self.window else math.inf
             for day, paid in account.paid.items():
-                lasts = math.inf if day == NO_DAY else (day - today).days + days
+                reread = self.window.days if self.window and day >= self.first_day else 0
+                longest = max(days, books.longest_days.get(day, 0), reread)
+                lasts = math.inf if day == NO_DAY else (day - today).days + longest
                 if lasts >= 0:
                     forgiven = max(account.forgiven.get(day, 0.0), excused.get(day, -math.inf))
                     owed[lasts] += paid - forgiven
@@ -151,6 +155,8 @@ class Ledger:
         bill.passes[digest] = exposure
         bill.mu_squared += mu_squared
         books.window_days = max(books.window_days, self.window.days if self.window else 0)
+        if self.window and self.longest_days > books.longest_days.get(last_day, books.window_days):
+            books.longest_days[last_day] = self.longest_days
         books.met_us = self.time_us or books.met_us
         if known is None:
             books.bills = [*books.bills[1 - KEPT_BILLS :], bill]

@@ -135,6 +135,7 @@ class Budget:
             today=ledger.today,
             time_us=ledger.time_us,
             longest_days=ledger.longest_days,
+            first_day=ledger.first_day,
         )
         failpoint("exposure.before_pay")
         try:
@@ -208,8 +209,8 @@ class Budget:
         window = Window(today, days) if days and today else None
         sharing = self.sharing(dataset)
         windows = (each.window_days or 0 for each in self._rows.datasets() if each.name in sharing)
-        longest = max(windows, default=0)
-        return Ledger(self._table.state, dataset, window, day_of(time_us), time_us, longest)
+        reach = max(windows, default=0), min(self._rows.days(dataset), default=NO_DAY)
+        return Ledger(self._table.state, dataset, window, day_of(time_us), time_us, *reach)
 
     def _purpose(
         self, model: ModelSpec, settings: SolverSettings, start: int | None, cut: Cut
