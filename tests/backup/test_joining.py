@@ -1,5 +1,7 @@
 """A change of the sites leaves no version at one site, and loses no item and no erasure."""
 
+import asyncio
+
 import pytest
 
 from farspan.errors import Conflict, NotOwnerYet, NotReady
@@ -14,7 +16,7 @@ from tests.backup.staged import backups, resume, wipe
 from tests.backup.test_recovery import hold_copies, lose_all
 from tests.jobs.stage import COLUMNS, SITES, on_stage
 from tests.jobs.test_lost_erasures import remembered
-from tests.jobs.test_pasts import ADD_C, configure, declare
+from tests.jobs.test_pasts import ADD_C, commit_and_close, configure, declare
 from tests.jobs.test_site_changes import retire
 from tests.support.site import eventually
 
@@ -56,7 +58,7 @@ async def test_a_site_that_replaces_another_keeps_its_versions(stage, monkeypatc
 
 @on_stage()
 async def test_no_site_retires_while_a_version_is_copied_from_it(stage, monkeypatch):
-    await stage.commit("j")
+    await commit_and_close(stage, "j")
     opened = hold_copies(monkeypatch)
     for site in "ab":
         await wipe(stage, site)
@@ -116,3 +118,18 @@ def test_versions_that_only_leaving_sites_keep_are_copied():
     assert not state.kept_once("m")
     apply(state, Spare(("a", "b")), Entry(1, 1))
     assert state.kept_once("m") == [version]
+
+
+@on_stage()
+async def test_a_backup_that_knows_only_retired_sites_can_resume(stage, store, monkeypatch):
+    await found_without_c(stage, monkeypatch)
+    await backups(stage, "a").back_up(store)
+    await add_c(stage, monkeypatch)
+    await retire(stage, "b", heir="c")
+    await asyncio.gather(stage.stop("b"), stage.stop("c"))
+    await stage.lose("a")
+    await backups(stage, "a").restore(store)
+    await stage.operator["a"].consent(ADD_C)
+    await stage.start("c")
+    await eventually(lambda: stage.table("a").membership.sites == ("a", "c"))
+    await resume(stage, "a")

@@ -184,3 +184,15 @@ async def test_a_store_that_is_too_full_for_a_backup_is_still_pruned(stage, stor
         await backups(stage, "b").back_up(store, keep_days=0)
     assert names(store, "manifests") == {second.name}
     assert len(names(store, "files")) == second.files
+
+
+@on_stage()
+async def test_an_erasure_cancels_a_backup_s_last_attempt(stage, store, monkeypatch):
+    monkeypatch.setattr(service, "ATTEMPTS", 1)
+    reached, _ = hold_uploads(monkeypatch)
+    backup = asyncio.ensure_future(backups(stage, "b").back_up(store))
+    await reached.wait()
+    await stage.rows["b"].erase("d", ["first"], within_s=1)
+    with pytest.raises(Unavailable, match="cancelled, because an erasure must remove rows"):
+        await backup
+    assert not names(store, "manifests")

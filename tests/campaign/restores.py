@@ -60,7 +60,6 @@ class Restores:
         self._clients: dict[str, Client] = {}
         self._records: defaultdict[str, list[Request]] = defaultdict(list)
         self._lengths: defaultdict[str, dict[str, int]] = defaultdict(dict)  # by site and key
-        self._changes: list[SiteChange] = []
         self._returned: dict[str, str] = {}  # by site, the last key that was readmitted
         self._latest, self._spent = Counter[str](), defaultdict[str, float](float)
         home = self._client(self.members[0])
@@ -92,7 +91,6 @@ class Restores:
         self._set_up(new)
         retiring = SiteChange(action="retire", sites=(old,), heir=new)
         agree(map(self._client, self.members), retiring)
-        self._changes += adding, retiring
         self.fed.kill(old)
 
     def commit(self) -> None:
@@ -199,8 +197,8 @@ class Restores:
         """A site whose backup knows none of the present members can learn nothing from them."""
         known = insist("the sites", self._operator(site).sites)
         if set(known.members) & set(self.members) == {site}:
-            for change in self._changes[len(known.changes) :]:
-                insist("a consent", partial(self._operator(site).consent, change))
+            adding = SiteChange(action="add", sites=tuple(sorted(set(self.members) - {site})))
+            insist("a consent", partial(self._operator(site).consent, adding))
 
     def _resume_all(self, fates: dict[str, str]) -> None:
         """The others wait for a site that is still empty, so that goes first."""

@@ -129,6 +129,19 @@ async def test_going_on_without_one_is_recorded_and_not_asked_again(stage):
 
 
 @on_stage()
+async def test_one_that_was_given_up_is_asked_again_after_a_restore_to_before_that(stage):
+    await stage.back_up("b")
+    await stage.rows["b"].erase("d", ["first"], batch_id="request")
+    await told(stage, 1)
+    await lose(stage)
+    await resume(stage, accept_lost_erasures=True)
+    await stage.commit("j")
+    await lose(stage)
+    with pytest.raises(Conflict, match="erasure request"):
+        await resume(stage)
+
+
+@on_stage()
 async def test_an_erasure_between_two_losses_is_remembered(stage):
     await stage.back_up("b")
     await stage.commit("j")

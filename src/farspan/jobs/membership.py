@@ -225,9 +225,6 @@ class Membership(Struct):
                 return f"{site} is {state} one of the sites, which are {', '.join(members)}"
         if change.action == "add" and len(members) + len(change.sites) > MAX_SITES:
             return f"a federation has at most {MAX_SITES} sites"
-        if len(remaining) == 1:  # the site that it adds in the same step may be the heir
-            adding = (own.change.sites for own in self.consents if own.change.action == "add")
-            remaining += next(adding, ())
         if change.action == "retire" and change.heir not in remaining:
             return f"the heir must be one of the sites that remain: {', '.join(remaining)}"
         return None

@@ -87,7 +87,8 @@ class MembershipSync:
         async with self._hearing:
             membership = site.state.membership
             founded = membership.sites is not None and site.name in site.sites
-            if peer not in site.peers or (founded and not view.knows(site.name)):
+            member = peer in site.peers or self._was_added_unknown(peer, view)
+            if not member or (founded and not view.knows(site.name)):
                 return  # it has yet to hear of this site, or belongs to another federation
             if not (view.founded and peer in view.sites):
                 view = view.with_deletions()
@@ -99,6 +100,13 @@ class MembershipSync:
             hear = HearView(site.name, configured, peer, view, True, joining, self.doubted())
             await site.propose(replace(hear, patient=True))
             failpoint("jobs.after_view")
+
+    def _was_added_unknown(self, peer: str, view: View) -> bool:
+        """A restored site may know no present member. Its admin's repeated consent names one."""
+        state = self._site.state
+        adding = (own.change for own in state.membership.consents if own.change.action == "add")
+        invited = state.history.open_loss() and any(peer in change.sites for change in adding)
+        return bool(invited and added_with(peer, view.changes))
 
     def _joining(self, view: View) -> tuple[str, ...]:
         """This site and the others like it, while it is about to be added to the federation."""
