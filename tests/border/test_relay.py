@@ -42,7 +42,7 @@ async def metered_by_link(w):
 
 
 def test_the_round_trips_by_which_messages_are_dealt_are_the_true_ones(tmp_path, monkeypatch):
-    """The links are long enough to dwarf the delays of a busy machine."""
+    """A link goes by its shortest sample, so one that a busy machine has delayed passes."""
     hop_s, measured_s, speed = 0.5, {}, link.Link._speed
 
     def noted(self, connection):
@@ -57,12 +57,15 @@ def test_the_round_trips_by_which_messages_are_dealt_are_the_true_ones(tmp_path,
         async with world(tmp_path, "abc", wan) as w:
             w.links.change(BOTH_WAYS, cut=True)
             a, b, c = [await w.exchange(site) for site in "abc"]
-            direct = names("c", 1, 1)
-            await asyncio.gather(collect(a, direct, 10), publish(c, direct, 10, "a"))
-            await trade(a, b, 1, 10)
-            assert len(measured_s) == 2
-            for via, round_trip_s in measured_s.items():
-                assert 0.98 < round_trip_s / (hop_s * (2 if via else 1)) < 1.5
+            for round_ in range(1, 21):
+                direct = names("c", 1, round_)
+                await asyncio.gather(collect(a, direct, 10), publish(c, direct, 10, "a"))
+                await trade(a, b, 1, 10, round_)
+                ratios = [trip_s / hop_s / (2 if via else 1) for via, trip_s in measured_s.items()]
+                assert len(ratios) == 2 and min(ratios) > 0.98
+                if max(ratios) < 1.5:
+                    break
+            assert max(ratios) < 1.5
 
     asyncio.run(scenario())
 

@@ -43,13 +43,13 @@ def small_disks(monkeypatch):
     monkeypatch.setattr(Reserve, "free_bytes", lambda self: free_bytes(self._folder))
 
 
-def batch_of(number):
+def batch_of(number, rows=ROWS):
     """A tenth of its users are in the next batch too."""
     rng = np.random.default_rng(number)
-    keys = [f"user-{number * ROWS * 9 // 10 + row}." for row in range(ROWS)]
-    columns = np.arange(ENTRIES) * 1000 + rng.integers(1000, size=(ROWS, ENTRIES))
+    keys = [f"user-{number * rows * 9 // 10 + row}." for row in range(rows)]
+    columns = np.arange(ENTRIES) * 1000 + rng.integers(1000, size=(rows, ENTRIES))
     values, op = rng.random(columns.size, "f4") + 0.1, "add" if number % 3 else "replace"
-    return Batch(keys, np.arange(ROWS + 1) * ENTRIES, columns.ravel(), values, op)
+    return Batch(keys, np.arange(rows + 1) * ENTRIES, columns.ravel(), values, op)
 
 
 @pytest.mark.parametrize(("batches", "window_days"), [(50, None), (200, None), (200, 3)])
@@ -71,5 +71,20 @@ def test_an_erasure_ends_and_changes_no_other_row(tmp_path, batches, window_days
             after = await rows.shard(await night(rows, "after"), 0, 1)
             assert all(map(np.array_equal, before, after))
         assert not any(b"user-7." in p.read_bytes() for f in folders for p in f.glob("rows/*"))
+
+    asyncio.run(story())
+
+
+def test_every_reserve_has_room_for_the_largest_file(tmp_path):
+    async def story():
+        async with Cluster(tmp_path, quick_service()) as cluster:
+            site, rows = cluster.site, cluster.site.services["n0"]
+            await rows.catalogues.set_width("d", ENTRIES * 1000)
+            await rows.put("d", "large", batch_of(0, 10 * ROWS))
+            (file,) = rows.store.state.files.values()
+            paths = [site.data_dir(node) / "reserve" for node in site.nodes]
+            await eventually(
+                lambda: all(p.exists() and p.stat().st_size > file.size_bytes for p in paths)
+            )
 
     asyncio.run(story())

@@ -30,8 +30,10 @@ class Reserves:
         host.rpc.serve(RELEASE, lambda _: host.io(self._own.release_if_full))
         host.keep_running("rows.reserve", self._release_while_stuck)
 
-    def fit_to(self, stored_bytes: int) -> None:
-        self._own.wanted_bytes = min(LEAST_RESERVE_BYTES + int(SHARE * stored_bytes), MOST_BYTES)
+    def fit_to(self, stored_bytes: int, largest_file_bytes: int) -> None:
+        """A rewrite frees nothing before it has written a whole file anew."""
+        rewrite_bytes = max(int(SHARE * stored_bytes), largest_file_bytes)
+        self._own.wanted_bytes = min(LEAST_RESERVE_BYTES + rewrite_bytes, MOST_BYTES)
 
     def keep(self, whole: bool = False) -> None:
         """Hold the least reserve, or room for the `whole`, or raise Unavailable. It blocks."""

@@ -185,7 +185,10 @@ class Sweeper:
     async def _keep_reserve(self) -> None:
         """A node that holds no row may still be a keeper, whose log an erasure needs."""
         store, files = self._store, self._store.state.files
-        store.reserves.fit_to(sum(files[name].size_bytes for name in self._mine().values()))
+        store.reserves.fit_to(
+            sum(files[name].size_bytes for name in self._mine().values()),
+            max((file.size_bytes for file in files.values()), default=0),
+        )
         if files:
             with suppress(Unavailable):
                 await self._host.io(store.reserves.keep)
