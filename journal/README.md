@@ -269,6 +269,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A deposed leader's cut stopped a window's expiry for good](bug-cut-of-a-deposed-leader.md)
 - [Why a restarted site still waits for every keeper](restart-without-a-keeper.md)
 - [Declaring a dataset stopped another one's nights](bug-new-dataset-revived-old-jobs.md)
+- [The realistic nights run on real nodes](realistic-nights-on-nodes.md)
 
 </details>
 
