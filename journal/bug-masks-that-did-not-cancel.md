@@ -14,6 +14,8 @@ The configured sites are gone from it, as the job's own sites were in it already
 Before anything is paid, `algorithm/agreement.py` checks the rest. The leader compares each node's keyed digest of all those inputs with that of the job's first attempt.
 The sites then trade a digest of the job's public facts. A difference refuses the job, and names the node or the site.
 
+The first version of this fix kept only the arithmetic's number in the key, so a repeat under another numpy could have reused its noise. An independent reading found that, and the whole fingerprint is back.
+
 | rejected | why |
 | --- | --- |
 | A new table with each job's terms | The log already has them. A node that is not upgraded yet would stop serving at the first entry of an unknown table. |

@@ -2,11 +2,13 @@
 
 import dataclasses
 import json
+from unittest.mock import Mock
 
 import pytest
 
 from farspan.errors import Refused
 from farspan.jobs.api import JobRequest
+from farspan.runtime.source import NodeSource
 from farspan.sim import inprocess
 from farspan.sim.federation import Federation
 from farspan.specs import SolverSettings
@@ -78,3 +80,12 @@ def test_sites_that_differ_about_the_job_pay_nothing(monkeypatch):
     with pytest.raises(Refused, match="their masks would not cancel"):
         inprocess.fit(SITES, 3, policy="private", ledger=lambda *release: paid.append(release))
     assert not paid
+
+
+def test_a_repeat_under_another_fingerprint_of_the_arithmetic_has_other_keys():
+    def snapshot(arithmetic):
+        site, budget = Mock(), Mock(snapshot=lambda *_: b"the same rows")
+        site.assignment.order.arithmetic = arithmetic
+        return NodeSource(site, None, None, budget, None).snapshot
+
+    assert snapshot("18-one") == snapshot("18-one") != snapshot("18-other")

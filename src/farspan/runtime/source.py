@@ -32,6 +32,8 @@ class NodeSource:
         self._order = order = site.assignment.order
         self._in_store = site.in_store
         self.snapshot = budget.snapshot(order.model, order.settings, order.start, order.cut)
+        if self.snapshot:  # another numpy may give other sums, which must get other noise
+            self.snapshot += order.arithmetic.encode()
         self._budget = budget
         self._rows = rows
         self._versions = versions
