@@ -21,6 +21,10 @@ DELTA = 1e-8  # of every epsilon that is stated or set
 FIRST_SHARE = 0.1
 FIRST_BREADTH = 128
 
+# No data can raise these two. journal/bug-crawlers-published-a-row.md has what lower ones cost.
+MOST_BREADTH = 4096  # a whole row's mu squared, over the exposure that is paid for it
+MOST_MU_SQUARED = 20  # of one sum that is not divided by item
+
 _ROOT_TAU = math.sqrt(math.tau)
 _FAR = 30.0  # deviations; the mass beyond is under 1e-197
 _HALVINGS = 64

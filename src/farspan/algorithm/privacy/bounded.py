@@ -163,7 +163,7 @@ def item_sums(matrix: Matrix, name: str, bounds: tuple[float, float]) -> Sum:
     """Each item's sums of positive and of negative values, by band.
 
     `bounds` are those of a row's length and of one value. The two sums share no entry, so a row's
-    part is as long as the row.
+    part is no longer than the row.
     """
     site, layout, step = matrix.site, matrix.layout, grid(bounds[0])
     matrix, most = within(matrix, bounds[0]), max(int(min(bounds) / step), 1)
@@ -203,7 +203,8 @@ def item_sums(matrix: Matrix, name: str, bounds: tuple[float, float]) -> Sum:
     # The cache outlasts this attempt, and the next may give the node other shards.
     kept_as = f"tally of {name} {hashlib.sha256(str(matrix.raw.units).encode()).hexdigest()}"
     by_node = on_every_node(site, f"sums of {name}", on_this_node)
-    return Sum(part, 2, scales, step, bounds[0], most * step)
+    longest = min(bounds[0], most * step * math.sqrt(layout.columns))
+    return Sum(part, 2, scales, step, longest, most * step)
 
 
 def item_weights(factors: Array | None, scales: Array, support: Support) -> Array:

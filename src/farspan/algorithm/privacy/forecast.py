@@ -12,15 +12,14 @@ from farspan.accountant import epsilon_of
 from farspan.algorithm.privacy.estimate import Step
 from farspan.algorithm.privacy.lookout import PROBES, Probes
 from farspan.algorithm.privacy.passes import flatness
-from farspan.algorithm.privacy.release import Outlet
+from farspan.algorithm.privacy.release import FORECAST_SHARE, Outlet
 from farspan.algorithm.privacy.strips import Strips
 from farspan.dataflow.blocks import mixed
 from farspan.errors import Refused
 from farspan.specs import Forecast
 
 PASSES = 3  # before the second forecast
-_SPENT = 0.158  # of the usual exposure, by then. That is under a twentieth of the default budget.
-_LEAST_PASS = 0.005  # of the same
+_LEAST_PASS = 0.005  # of the usual exposure
 _GROWTH = 1.25  # of the components' sum of squares in one pass, from which it may go on growing
 _FIRST_RANGE = 0.25, 40  # times what the noise alone costs at best, and at worst
 _SECOND_RANGE = 0.18, 3  # factors on the two ends
@@ -34,6 +33,7 @@ async def first(strips: Strips, probes: Probes, exposure: float) -> tuple[float,
     """
     n, k, scores = strips.n, strips.k, mixed([probes.scores], np.eye(PROBES) / PROBES**0.5)
     gram, noise = await probes.gram(scores, strips.shape.longest, exposure)
+    strips.outlet.awaits_forecast = False
     seen = np.square(gram[np.tril_indices(PROBES, -1)]).mean() * PROBES * PROBES
     doubt = (seen + (noise * PROBES) ** 2) * 4 / PROBES
     together = max(seen + doubt - (noise * PROBES) ** 2 - strips.trace**2 / n, 0)
@@ -49,7 +49,7 @@ async def first(strips: Strips, probes: Probes, exposure: float) -> tuple[float,
 
 def affordable(outlet: Outlet) -> float:
     """The most for each pass before the second forecast. Infinite if too little is left anyway."""
-    each = (_SPENT * outlet.usual - outlet.planned) / PASSES
+    each = (FORECAST_SHARE * outlet.usual - outlet.planned) / PASSES
     return each if each > _LEAST_PASS * outlet.usual else math.inf
 
 

@@ -59,6 +59,7 @@ class Items(NamedTuple):
     stated: Array  # whether the parent has kept its line
     full: Array  # the items whose means dwarf all else. Their masses are about those.
     surge: float  # the most that the masses' sure rises may add to one direction's squares
+    blur: float  # as in `Counts`
     recounted: float  # the exposure of any further counts
     total: float  # of tonight's masses, which has none of the bias that blending gives faint ones
 
@@ -96,6 +97,21 @@ class Known(NamedTuple):
     def times(self, units: Array) -> "Known":
         """With each item's figures multiplied by its unit."""
         return Known(self.mean * units, self.mass * units, self.learned * units, *self[3:])
+
+
+class Counts(NamedTuple):
+    """How many rows have each item."""
+
+    rows: Array
+    noise: float  # a deviation
+    blur: float  # the factor by which that is larger for rows beyond the job's breadth
+
+
+def _blur(outlet: Outlet, sums: bounded.Sum) -> float:
+    """A site's epsilon protects rare items by itself, so the noise that it adds does not count."""
+    if outlet.count_breadth == outlet.most_breadth:
+        return 1.0
+    return max(sums.bound / sums.line_bound / math.sqrt(outlet.count_breadth), 1.0)
 
 
 class _Seen(NamedTuple):
@@ -230,7 +246,8 @@ async def counted(
     if warm and most > 2 * exposure and _needs_recount(seen, old, odds, most / exposure):
         seen, more = seen.joined(await count(most - more)), most
         odds = await compute(_odds, survey, seen, old)
-    return await compute(_items, outlet, job, survey, seen, old, odds, offsets, more)
+    blur = _blur(outlet, own)
+    return await compute(_items, outlet, job, survey, seen, old, odds, offsets, more, blur)
 
 
 def _total(seen: _Seen, most: float) -> float:
@@ -249,6 +266,7 @@ def _items(
     odds: Array,
     offsets: Array,
     recounted: float,
+    blur: float,
 ) -> Items:
     warm, anew = job.layout.inherited > 0, odds > absence.MOST_ODDS
     old_sums = (old.mean - offsets) * outlet.rows
@@ -285,26 +303,23 @@ def _items(
         stated=old.stated,
         full=np.flatnonzero(offsets),
         surge=float(np.square(sure).sum() * survey.value_bound / (sure.max() or 1)),
+        blur=blur,
         recounted=recounted,
         total=_total(seen, outlet.entries * survey.value_bound),
     )
 
 
-async def row_counts(outlet: Outlet, job: Job, ones: bounded.Sum) -> tuple[Array, float]:
-    """How many rows have each item, and the deviation of the noise on that."""
+async def row_counts(outlet: Outlet, job: Job, ones: bounded.Sum) -> Counts:
+    """From the items' sums of `ones`."""
     counts, _, noise = await _seen(outlet, job, "fill", ones, _IDF_SHARE * outlet.usual)
-    return counts, noise
+    return Counts(counts, noise, _blur(outlet, ones))
 
 
 async def idf(
-    outlet: Outlet,
-    job: Job,
-    length: float,
-    sums: Sums,
-    of_parent: Callable[[], Awaitable[Array | None]],
+    outlet: Outlet, job: Job, counted: Counts, of_parent: Callable[[], Awaitable[Array | None]]
 ) -> Array:
-    """From `sums` of ones. A row with more entries than the square of `length` counts for less."""
-    n, (counts, noise) = outlet.rows, await row_counts(outlet, job, sums("fill", (length, 1)))
+    """A night blends the counts with those that its parent's weights stand for."""
+    n, (counts, noise, _) = outlet.rows, counted
     old = await of_parent() if job.layout.inherited else None
 
     def weights() -> Array:

@@ -16,7 +16,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import structs
 
-from farspan.accountant import FIRST_BREADTH
+from farspan.accountant import FIRST_BREADTH, MOST_BREADTH, MOST_MU_SQUARED
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.privacy.bounded import Sum
 from farspan.arrays import Array
@@ -41,7 +41,10 @@ _HALF_STEP_SITES = 3, 5, 6  # whose totals keep their stated variance to 2% at h
 _SLACK = 1 + 2.0**-16  # on every bound, for float64's rounding of lengths and of integer sums
 _TAILS = 8  # deviations of the total's noise that its bits must hold
 _COUNT_SHARE = 0.01  # of the usual mu squared, for the number of rows
+_COUNT_BREADTHS = 4  # at 1, nights on usual rows are slow to see that an item has left
 _ENTRIES_BITS = 7  # so that their number is right to 1%
+FORECAST_SHARE = 0.158  # of a first job's usual exposure. That is under a twentieth of the budget.
+_ONE_EARLY = 2 / 3  # of what is left of that: the most for one release before the first forecast
 _ANSWERS = {
     "fill": "idf",
     "moments": "mean",
@@ -85,7 +88,7 @@ class Outlet:
     """A job's releases. All nodes of all sites make the same ones, in the same order.
 
     They are planned in exposure. Each also has a whole row's mu squared, which is at most
-    `most_breadth` times its exposure, and `breadth` times that unless it has a line for each item.
+    `breadth` times its exposure. `most_breadth` is what a site's epsilon allows, if one is set.
     """
 
     def __init__(
@@ -108,6 +111,7 @@ class Outlet:
             self.most = min(allowed.most, allowed.most_mu_squared / self.most_breadth)
         self.breadth = min(FIRST_BREADTH, self.most_breadth)
         self.planned = self.exposure = self.mu_squared = 0.0  # the last two are what was paid
+        self.awaits_forecast = not job.layout.inherited
 
     @classmethod
     async def open(
@@ -150,6 +154,11 @@ class Outlet:
             outlet.rows_deviation = math.sqrt(outlet.private_sites / counting)
         return outlet
 
+    @property
+    def count_breadth(self) -> float:
+        """The `breadth` of the items' counts and sums, which scale no broad row down."""
+        return min(_COUNT_BREADTHS * self.breadth, MOST_BREADTH, self.most_breadth)
+
     def crowding(self, masked: bool = True) -> float:
         """The total's variance of noise, over what any one site faces of it."""
         sites = self.private_sites
@@ -159,6 +168,10 @@ class Outlet:
         """Of the usual exposure. A whole row's limit aside, more than `enough` is of no use."""
         return min(share * self.usual, enough if self.most_breadth == math.inf else math.inf)
 
+    def widen(self, median: float) -> None:
+        """To the breadth of the `median` row, so that no minority lowers the others' noise."""
+        self.breadth = min(max(median, self.breadth), MOST_BREADTH, self.most_breadth)
+
     def follow(self, *labels: Label) -> None:
         """Later noise and masks also depend on these released values."""
         self._public = self._public.derive(*labels)
@@ -166,16 +179,24 @@ class Outlet:
     async def release(
         self, kind: str, sums: Sum, exposure: float, route: Route | None, masked: bool
     ) -> Released:
-        """Without a `route`, the sum has one part, which each site sends to all."""
+        """Without a `route`, the sum has one part, which each site sends to all.
+
+        It may get less than that `exposure`, and then has more noise.
+        """
         site, number = self.site, self._rounds[_ANSWERS[kind]]
         self._rounds[_ANSWERS[kind]] += 1
         exposure = float(exposure)  # numpy's floats cannot be put in a ledger or a manifest
         bound, line = float(sums.bound) * _SLACK, float(sums.line_bound) * _SLACK
-        breadth = self.most_breadth if line else self.breadth
+        if not line:
+            exposure = min(exposure, MOST_MU_SQUARED / self.breadth)
+        if self.awaits_forecast:
+            exposure = min(exposure, _ONE_EARLY * (FORECAST_SHARE * self.usual - self.planned))
+        breadth = self.count_breadth if kind in ("fill", "moments") else self.breadth
         deviation = max(line, bound / math.sqrt(breadth)) / math.sqrt(exposure)
         assert 0 < deviation < math.inf, f"the noise of {kind} has the deviation {deviation}"
         mu_squared = (bound / deviation) * (bound / deviation)
         shown = (line / deviation) * (line / deviation) if line else exposure
+        shown = max(shown, mu_squared / max(breadth, FIRST_BREADTH))
         self.follow(kind, number, deviation, masked, sums.width, sums.unit, bound, line)
         label = self._public.secret
         key = self._key.derive(label)

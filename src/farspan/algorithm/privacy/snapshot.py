@@ -8,10 +8,16 @@ import numpy as np
 from farspan.algorithm.columns import Columns
 from farspan.algorithm.matrix import Entries, Matrix
 from farspan.algorithm.privacy import bounded, items, rare
-from farspan.algorithm.privacy.items import Items
+from farspan.algorithm.privacy.items import Counts, Items
 from farspan.algorithm.privacy.release import Outlet
 from farspan.algorithm.privacy.strips import Strips
-from farspan.algorithm.privacy.survey import Survey, of_centred, picked_bound, surveyed
+from farspan.algorithm.privacy.survey import (
+    Survey,
+    length_histogram,
+    of_centred,
+    picked_bound,
+    surveyed,
+)
 from farspan.algorithm.snapshot import Snapshot
 from farspan.arrays import Array
 from farspan.codec.exact import pack
@@ -57,20 +63,22 @@ class BoundedSnapshot(Snapshot):
         source.begin("moments")
         outlet = await Outlet.open(site, job, source, size, await self._digest(raw))
         ones = raw.mapped("ones", np.ones_like)
-        if job.model.weighting.idf:
-            self.idf = await self._idf(outlet, ones)
+        filled = await self._filled(outlet, ones) if job.model.weighting.idf else None
+        if filled:
+            self.idf = await self._idf(outlet, filled)
         matrix = self._weighted(raw)
 
         shards, lengths, both = raw.raw.units, _sizes(matrix, 0, 1), _sizes(matrix, 0, 2)
         survey = bound and await surveyed(outlet, shards, both, bound)
         if not survey or (survey.outgrown and not job.model.row_bound):
-            bound = await picked_bound(outlet, "lengths", shards, lengths)
+            bound = picked_bound(outlet, await length_histogram(outlet, "lengths", shards, lengths))
             survey = await surveyed(outlet, shards, both, bound)
         await self._note_bounded(shards, lengths, survey.row_bound, int(size[0]))
 
         exponent = -math.frexp(survey.row_bound)[1]
         survey, counted = await self._counted(outlet, survey, matrix)
-        support = await rare.support(outlet, job, survey, counted, partial(bounded.item_sums, ones))
+        sums = partial(bounded.item_sums, ones)
+        support = await rare.support(outlet, job, survey, counted, sums, filled)
         counts = counted.mass / survey.usual_value
         known = outlet.site_rows, outlet.entries, exponent, counted.mean, counts, counted.full
         columns = await site.compute(Columns.estimated, job.layout, *known)
@@ -156,8 +164,15 @@ class BoundedSnapshot(Snapshot):
         long, removed, whole = (await note(self._site, "bounded", 0, make)).arrays(("f8", 3))[0]
         await self._source.note_bounded(bound, rows, int(long), float(removed / (whole or 1)))
 
-    async def _idf(self, outlet: Outlet, ones: Matrix) -> Array:
+    async def _filled(self, outlet: Outlet, ones: Matrix) -> Counts:
         """From rows of ones, which have a bound of their own."""
+        roots = mapped(1, lambda _, entries: np.sqrt(entries), _sizes(ones, 2, 3))
+        found = await length_histogram(outlet, "entries", ones.raw.units, roots)
+        outlet.widen(found.quantile(0.5) ** 2)
+        sums = bounded.item_sums(ones, "fill", (max(picked_bound(outlet, found), 1), 1))
+        return await items.row_counts(outlet, self._job, sums)
+
+    async def _idf(self, outlet: Outlet, filled: Counts) -> Array:
         source, layout = self._source, self._layout
 
         async def of_parent() -> Array | None:
@@ -165,7 +180,4 @@ class BoundedSnapshot(Snapshot):
             found = [(await source.parent(layout.span(s))).idf for s in range(layout.strips)]
             return None if found[0] is None else np.concatenate([a for a in found if a is not None])
 
-        roots = mapped(1, lambda _, entries: np.sqrt(entries), _sizes(ones, 2, 3))
-        length = await picked_bound(outlet, "entries", ones.raw.units, roots)
-        sums = partial(bounded.item_sums, ones)
-        return await items.idf(outlet, self._job, max(length, 1), sums, of_parent)
+        return await items.idf(outlet, self._job, filled, of_parent)

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from farspan.accountant import FIRST_BREADTH
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.layout import Layout
 from farspan.algorithm.privacy import bounded, shrink
@@ -32,7 +33,6 @@ _MARGIN = 1.25  # on the longest centred row that shows
 _SURE = 3  # deviations of its mass, from which an item of a large job may cross
 _FAINT = 0.08  # rows for each direction, under which no line of a large job rises above its noise
 _POPULAR = 0.08, 0.5  # the share of items with larger caps, if lines or if whole rows set the noise
-_WHOLE_BREADTH, _LEAST_BREADTH = 0.99, 128
 _LONG = 0.98  # the quantile from which a row is long
 _LEAST_REACH = 0.25  # of a usual row's
 
@@ -82,7 +82,7 @@ class Strips:
         self._crossing = np.flatnonzero(crossing)
         self.spreads = mass * (survey.usual_value * self.scale * self.scale)
         self.groups = np.frexp((mass / survey.usual_value).clip(0.5))[1].clip(0, shrink.GROUPS - 1)
-        share = _POPULAR[outlet.most_breadth < _LEAST_BREADTH]
+        share = _POPULAR[outlet.most_breadth < FIRST_BREADTH]
         popular = max(np.quantile(mass[crossing], 1 - share), _SURE * items.doubts.min())
         self.scales = np.where(crossing, np.sqrt(np.sqrt((mass / popular).clip(1))), np.inf)
         levels = np.frexp(np.square(mass / popular))[1] * 2 + crossing
@@ -108,8 +108,7 @@ class Strips:
 
         block, exposure = mapped(3, sizes, self.lines.sizes), _SHAPE_SHARE * outlet.usual
         lengths, peaks, roots = await histograms(outlet, "shape", self.shards, block, exposure)
-        breadth = max(roots.quantile(_WHOLE_BREADTH) ** 2, _LEAST_BREADTH)
-        outlet.breadth = min(breadth, outlet.most_breadth)
+        outlet.widen(roots.quantile(0.5) ** 2)
         breadth, bound = max(outlet.breadth, 1), self.survey.row_bound * self.scale
         reach = peaks.quantile(0.5, bound) * max(roots.quantile(0.5) / math.sqrt(breadth), 1)
         longest = _MARGIN * lengths.highest(bound) if len(self.items.full) else bound

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from farspan.algorithm.privacy.histograms import histograms
+from farspan.algorithm.privacy.histograms import Histogram, histograms
 from farspan.algorithm.privacy.release import Outlet
 from farspan.dataflow.blocks import Block, mapped
 
@@ -38,10 +38,17 @@ class Survey(NamedTuple):
         return others._replace(row_bound=math.hypot(others.row_bound, factor * self.row_bound))
 
 
-async def picked_bound(outlet: Outlet, name: str, shards: list[int], lengths: Block) -> float:
-    """Where the tail of the rows' `lengths` ends."""
+async def length_histogram(
+    outlet: Outlet, name: str, shards: list[int], lengths: Block
+) -> Histogram:
+    """Of rows that have no bound yet."""
     exposure = 4 * _SHARE * outlet.usual
     (found,) = await histograms(outlet, name, shards, lengths, exposure, _OCTAVES)
+    return found
+
+
+def picked_bound(outlet: Outlet, found: Histogram) -> float:
+    """Where the tail of the rows' lengths ends."""
     return found.tail_end(min(_ABOVE[0], _ABOVE[1] * outlet.rows), _NO_BOUND)
 
 
@@ -67,6 +74,8 @@ async def surveyed(outlet: Outlet, shards: list[int], sizes: Block, row_bound: f
 
     name, exposure = f"survey {outlet.planned}", 2 * _SHARE * outlet.usual
     lengths, peaks = await histograms(outlet, name, shards, mapped(2, relative, sizes), exposure)
+    if lengths.counts.any() and peaks.counts.any():
+        outlet.widen((lengths.quantile(0.5) / peaks.quantile(0.5)) ** 2)
     over = float(lengths.noised[lengths.heights > 1][0])
     value = min(_HAIR * peaks.quantile(_WHOLE_VALUES), 1)
     square = lengths.counts @ np.square(lengths.middles.clip(0, 1)) / (lengths.counts.sum() or 1)
