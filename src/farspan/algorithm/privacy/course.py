@@ -63,6 +63,7 @@ class Course:
     """One job, which goes on from its `parent` if it has one."""
 
     variances: variances.Variances  # by the last check
+    outside: Outside  # the same
     is_quiet: bool  # the same: whether this is a night without news, from a private parent
 
     def __init__(self, strips: Strips, parent: Solution | None) -> None:
@@ -247,7 +248,7 @@ class Course:
 
         sight = self.watch.sight if strips.m < self.job.columns else None
         outside = Outside.of(strips, self.variances.trace - new.frame.values.sum(), sight)
-        centre = found.centre @ found.mix
+        self.outside, centre = outside, found.centre @ found.mix
         exposure = boost * self._usual(_PRICE)
         end = 0.999 * outlet.most - exposure  # of all other releases
         ceiling = found.values[strips.k :].max(initial=0) if has_wide else math.inf  # of the spares

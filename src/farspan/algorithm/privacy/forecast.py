@@ -81,8 +81,8 @@ def _share(cost: float) -> float:
     return cost if math.isfinite(cost) else 1.0
 
 
-def refuse_if_dear(strips: Strips, least: float, most: float) -> None:
-    """If even the `least` cost is over the job's limit."""
+def refuse_if_dear(strips: Strips, least: float, most: float, remedy: str = "") -> None:
+    """If even the `least` cost is over the job's limit. The `remedy` ends the message."""
     job, least, most = strips.job, _share(least), _share(most)
     if least <= (limit := job.max_privacy_cost):
         return
@@ -92,5 +92,5 @@ def refuse_if_dear(strips: Strips, least: float, most: float) -> None:
         f"privacy would cost about {cost} of the variance that exact PCA captures, and "
         f"max_privacy_cost is {limit:g}. Either accept the cost with --max-privacy-cost "
         f"{enough:g}{' (1 accepts any)' * (enough < 1)}, on this job or with `farspan model set "
-        f"{job.model.name}`, or have every site choose the open policy (--policy open)"
+        f"{job.model.name}`, or have every site choose the open policy (--policy open){remedy}"
     )

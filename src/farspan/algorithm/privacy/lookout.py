@@ -57,17 +57,18 @@ class Probes:
         signs = fixed_probes(strips.rows, "probes", PROBES)
         unit = np.float32(1 / math.sqrt(PROBES))
         self.w = mapped(PROBES, lambda s, a: a[strips.places(s)] * unit, signs.strips)
+        self._whole = signs.scores
         self.scores = strips.lines.muted(signs.scores, strips.survey.value_bound * strips.scale)
 
     async def along(self, frame: Frame) -> Array:
         """The frame's directions on the probes, each in a line."""
         return await frame.inner(self._strips, self.w)
 
-    async def outside(self, frame: Frame) -> Block:
-        """The scores of what each row has outside the frame."""
+    async def outside(self, frame: Frame, muted: bool = True) -> Block:
+        """The scores of what each row has outside the frame. See `bounded.Lines.muted`."""
         along = await self.along(frame)
         mix = np.vstack([np.eye(PROBES) / PROBES**0.5, -frame.mix @ along])
-        return mixed([self.scores, *frame.scores], mix)
+        return mixed([self.scores if muted else self._whole, *frame.scores], mix)
 
     async def grams(self, *sketches: Sketch) -> list[tuple[Array, float]]:
         """`released_grams`, of scores on the probes."""

@@ -64,6 +64,15 @@ class Frame(NamedTuple):
 
         return np.asarray(self.mix.T @ await strips.sum(term, other, *self.strips))
 
+    async def centre(self, strips: Strips) -> Array:
+        """The scores of the mean that the products take off."""
+
+        def of_mean(strip: int, w: Array) -> Array:
+            mean = strips.rows.columns.centre(strip)[strips.places(strip)]
+            return np.asarray(mean @ w, np.float64)
+
+        return await strips.sum(of_mean, self.w)
+
     def white(self, rows: int) -> Block:
         """The scores, over their deviations."""
         return mixed(self.scores, self.mix / np.sqrt(self.values / rows))

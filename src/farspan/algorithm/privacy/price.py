@@ -17,7 +17,7 @@ from farspan.algorithm.privacy.passes import Frame
 from farspan.algorithm.privacy.strips import Strips
 from farspan.arrays import Array, exp, log, reciprocal
 from farspan.dataflow.blocks import Block, mapped
-from farspan.specs import MAX_PRIVACY_COST
+from farspan.specs import COST_FACTOR, COST_SLACK, MAX_PRIVACY_COST
 
 _CAPS = 0.1  # of a release's exposure, for its histograms
 _VALUE_MU_SQUARED = 4  # the most that one value of a row gets in a release on the probes
@@ -28,8 +28,7 @@ _DOUBT = 2  # deviations that are added to the cost, as understating is the wors
 _BLUR = math.sqrt(2 / PROBES)  # the relative deviation of a square on the probes
 _PRECISION = 0.2  # of the cost: what noise may add to it before the release is made again
 _DRIFT = 0.3  # of its cost: the deviation of what a night adds
-_BOUND = 1.25  # times the cost: what a version may miss
-_SLACK = 0.003  # about what it may miss beyond that
+_UNEXPLAINED = 0.003  # a parent's cost beyond its night's bound, from which that measures again
 _MODEL_ERROR = 1.15  # a margin on the residuals' squares, for the model of the spectrum outside
 _DEAR = 0.04  # a cost from which the worst case of that model counts in full
 _RECHECK = 0.03  # the exposure of each release with which a night questions its parent's cost
@@ -265,13 +264,14 @@ def _rivals(strips: Strips, found: Found, cut: float) -> list[Array]:
     return [outside.rivals(values), zeros, *found.rivals, unseen, demoted]
 
 
-def _blended(least: float, most: float, before: float) -> float:
+def _blended(least: float, most: float, before: float, loss: float) -> float:
     """A night's cost. If the check leaves much doubt and agrees with its parent, that says more."""
     spread, doubt = _DRIFT * before, (most - least) / (1 + _DOUBT)
     if not before or not least < before < most or doubt < spread:
         return most
     blend = before + (most - before) * spread * spread / (spread * spread + doubt * doubt)
-    return max(blend, (most - _SLACK) / _BOUND)  # the rows may have changed unnoticed
+    # The rows may have changed unnoticed, so the version's bound must still cover the `most`.
+    return max(blend, (most - loss - COST_SLACK) / COST_FACTOR)
 
 
 def _again(strips: Strips, found: Found, probing: Probing, loss: _Loss, first: Price) -> float:
@@ -322,7 +322,7 @@ async def _hidden(
     inherited, was_dear = await _inherited(strips, found)
     left = 0.999 * outlet.most - outlet.planned
     exposure, can_recheck = min(probing.usual, left / 2), left > 3 * _RECHECK
-    if can_recheck and inherited > _BOUND * cost + _SLACK:
+    if can_recheck and inherited > COST_FACTOR * cost + _UNEXPLAINED:
         rivals.append(await wide.crowds(strips, probes, frame, _RECHECK) + found.outside.level)
         exposure = _RECHECK
     if not _is_faint(strips, found):
@@ -345,7 +345,8 @@ async def price(strips: Strips, probes: Probes, found: Found, probing: Probing) 
     def priced(seen: _Products) -> tuple[_Loss, Price]:
         loss = _loss(found, seen)
         least, most = (_cost(strips, found, loss, each) for each in (-1, _DOUBT))
-        cost, residuals = _blended(least, most, before), _residuals(found, seen, loss)
+        cost = _blended(least, most, before, strips.job.settings.loss)
+        residuals = _residuals(found, seen, loss)
         gaps = abs(values - found.frame.values[strips.k :, None])
         turns = seen.spares * _slopes(gaps, np.square(seen.spares).sum(axis=0))
         return loss, Price(cost, least, residuals, seen.probes, loss.slopes, turns)

@@ -9,7 +9,8 @@ messages, and two different sums never get the same noise.
 import math
 import operator
 from collections import Counter
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from contextlib import contextmanager
 from functools import partial, reduce
 from typing import NamedTuple
 
@@ -167,6 +168,15 @@ class Outlet:
     def share(self, share: float, enough: float) -> float:
         """Of the usual exposure. A whole row's limit aside, more than `enough` is of no use."""
         return min(share * self.usual, enough if self.most_breadth == math.inf else math.inf)
+
+    @contextmanager
+    def keeping(self, exposure: float) -> Iterator[None]:
+        """Within this, the job plans as if its allowance lacked that exposure."""
+        allowed = self.usual, self.most
+        self.most -= exposure
+        self.usual = min(self.usual, self.most)
+        yield
+        self.usual, self.most = allowed
 
     def widen(self, median: float) -> None:
         """To the breadth of the `median` row, so that no minority lowers the others' noise."""

@@ -4,7 +4,7 @@ import numpy as np
 
 from farspan.accountant import DELTA, epsilon_of
 from farspan.algorithm.parent import read_parent
-from farspan.algorithm.privacy import ceilings, decay, forecast, state, variances
+from farspan.algorithm.privacy import ceilings, check, decay, forecast, state, variances
 from farspan.algorithm.privacy.course import ENOUGH, Course
 from farspan.algorithm.privacy.estimate import Estimate
 from farspan.algorithm.privacy.passes import Frame
@@ -16,21 +16,56 @@ from farspan.dataflow.blocks import Block, Deferred, mapped
 from farspan.specs import Privacy, Quality
 
 _KEPT_IN_FRAME = 0.5  # of a direction
+_NAMED = 5  # columns, in a refusal
 
 
 async def solve(strips: Strips) -> Components:
     """Refuses the job if its forecast or its measured cost is over the limit, or if it decayed."""
     source, warm = strips.source, strips.job.layout.inherited > 0
     await strips.measure()
-    course = Course(strips, await source.parent_solution() if warm else None)
-    found, measured = await course.run()
-    forecast.refuse_if_dear(strips, measured.cost, measured.cost)
-    components = await _components(course, found, measured)
+    with strips.outlet.keeping(check.share(strips.outlet)):
+        course = Course(strips, await source.parent_solution() if warm else None)
+        found, measured = await course.run()
+    hidden = await check.hidden(strips, course.probes, found.frame, course.outside.level)
+    more = (1 - measured.cost) * _share(hidden.gain, found.frame.values[: strips.k])
+    remedy = _remedy(strips, more > measured.cost)
+    measured = measured._replace(cost=measured.cost + more)
+    forecast.refuse_if_dear(strips, measured.cost, measured.cost, remedy)
+    components = await _components(course, found, measured, max(course.watch.unseen, hidden.unseen))
     await decay.refuse_if_decayed(strips, found.frame, course.variances, measured.cost)
     return components
 
 
-async def _components(course: Course, found: Estimate, measured: Price) -> Components:
+def _share(gain: float, values: Array) -> float:
+    """What components with those values miss, if exact PCA has that `gain` over them."""
+    gain = max(gain, 0)
+    return gain / (gain + float(values.sum()) or 1)
+
+
+def _remedy(strips: Strips, is_hidden: bool) -> str:
+    """What may lower a job's cost, given whether most of that `is_hidden` from the solver."""
+    causes, full = [], strips.items.full
+    if is_hidden and len(full):
+        columns = ", ".join(map(str, full[:_NAMED])) + ", ..." * (len(full) > _NAMED)
+        causes.append(
+            "Some rows lie much further from the mean than the rest, and the row bound does not "
+            f"clip them, because columns with large means ({columns}, counted from 0) make every "
+            "row long. Subtract those columns' typical values before loading, or remove such rows"
+        )
+    elif is_hidden:
+        causes.append(
+            "Some rows have large values in items that seem too rare to get loadings. A model "
+            "with --values log1p gives those less weight"
+        )
+    if strips.job.layout.inherited:
+        causes.append("If the rows have changed much, a job with --cold may cost less")
+    return "".join(f". {each}" for each in causes)
+
+
+async def _components(
+    course: Course, found: Estimate, measured: Price, unseen: float
+) -> Components:
+    """A direction that the job has not ruled out may have the sum of squares `unseen`."""
     strips, outlet, job = course.strips, course.outlet, course.job
     n, k, items, survey, frame = strips.n, strips.k, strips.items, strips.survey, found.frame
     values = frame.values
@@ -58,14 +93,13 @@ async def _components(course: Course, found: Estimate, measured: Price) -> Compo
     w = strips.kept(frame.w)
     rated = found.ratings, _earlier_ratings(course)
     checked = await ceilings.lowered(strips, course.probes, w, values, *rated, measured)
-    unseen = max(course.watch.unseen - float(values[:k].min()), 0)
     history = np.array(course.rounds)
     quality = Quality(
         missed_estimate=course.missed,
         residuals=measured.residuals.tolist(),
         history=(history / history[-1] * values[:k].sum() / (course.variances.trace or 1)).tolist(),
         privacy_cost=measured.cost,
-        unseen_cost=unseen / (unseen + float(values[:k].sum()) or 1),
+        unseen_cost=_share(unseen - float(values[:k].min()), values[:k]),
         exposure=outlet.exposure,
         resolved_items=float(count / job.columns),
         resolved_entries=float(np.clip(mass * n * survey.row_bound / (items.total or 1), 0, 1)),

@@ -89,13 +89,9 @@ async def measured(
     strips: Strips, frame: Frame, found: Ritz, budget: Budget
 ) -> tuple[Ritz, Variances]:
     """The directions that were `found` in the frame, in their new order, and their variances."""
-
-    def of_mean(strip: int, w: Array) -> Array:
-        return np.asarray(strips.rows.columns.centre(strip)[strips.places(strip)] @ w, np.float64)
-
     n, k, expected = strips.n, strips.k, frame.values @ np.square(found.mix)
     frame = frame._replace(mix=frame.mix @ found.mix, values=np.maximum(expected, found.values))
-    centre = await strips.sum(of_mean, frame.w)
+    centre = await frame.centre(strips)
     tries = await (made := _Tries(strips, frame, centre, budget)).run()
     outside, doubt = _outside(strips, centre)
     values, deviations = _best(tries)

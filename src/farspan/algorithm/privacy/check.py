@@ -1,0 +1,142 @@
+"""Checks a finished result on tonight's rows, for what the solver and its price cannot see.
+
+Those scale some rows down: rows with a large value in an item that has no line, and rows that lie
+further from the mean than a histogram shows. In a narrow table they look at nothing outside their
+directions. Call what they leave out of a row its *hidden part*.
+
+Exact PCA can gain no more from the hidden parts than their squares outside the components. The
+check releases that sum, and assumes no bound on a row but the row bound. If the sum stands out of
+its noise, the parts' Gram matrix shows how much of it lies along one direction.
+journal/checking-the-result.md has the reasons, and what the check cannot see.
+"""
+
+import math
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from farspan.accountant import FIRST_BREADTH
+from farspan.algorithm.privacy import bounded
+from farspan.algorithm.privacy.crowd import Spectrum
+from farspan.algorithm.privacy.lookout import PROBES, Probes, Sketch, released_grams
+from farspan.algorithm.privacy.passes import Frame
+from farspan.algorithm.privacy.release import Outlet
+from farspan.algorithm.privacy.strips import Strips
+from farspan.arrays import Array, reciprocal
+from farspan.dataflow.blocks import Block, mapped
+from farspan.specs import COST_SLACK
+
+_SHARE = 0.08  # of the usual exposure
+_SUM_MU_SQUARED = 4  # the most for a sum, which then shows three rows
+_GRAM_MU_SQUARED = 2  # the most for the matrix, in which a row of one large value has its item
+_SURE = 2.5  # deviations
+_FEWEST = 2  # rows. A sum of fewer is not examined, so that nothing is spent on one person.
+_WIDER = 4  # each band's top, over the last one's
+
+
+class Hidden(NamedTuple):
+    """Sums of squares."""
+
+    gain: float  # the most that exact PCA gains from the hidden parts that show
+    unseen: float  # the most that rows may have which are too far out to price, and too few to show
+
+
+def share(outlet: Outlet) -> float:
+    """The exposure that the solver must leave for the check, which also uses any that is spare."""
+    return outlet.share(_SHARE, _SUM_MU_SQUARED / FIRST_BREADTH)
+
+
+async def hidden(strips: Strips, probes: Probes, frame: Frame, level: float) -> Hidden:
+    """A usual direction outside the `frame` has the sum of squares `level`."""
+    parts = strips.kept(await _parts(strips, frame), strips.rows.shard_holders)
+    total, cap, rows = await _total(strips, parts, float(frame.values[: strips.k].sum()))
+    if total and (exposure := _affordable(strips.outlet, _GRAM_MU_SQUARED, math.inf)):
+        probed = await probes.outside(frame, muted=False)
+        vectors = mapped(strips.m + PROBES, _vectors, frame.z, probed, parts)
+        # A row's part in the components must not crowd out the rest of it.
+        sketch = Sketch(_clipped(vectors, strips.k, cap), math.sqrt(2 * cap), exposure)
+        (released,) = await released_grams(strips, sketch)
+        total = min(total, _gain(frame.values, strips.k, level, Spectrum.of(*released), total))
+    return Hidden(total, rows * _farthest(strips) * bool(len(strips.items.full)))
+
+
+def _farthest(strips: Strips) -> float:
+    """The largest squared length of a bounded row whose full columns have been centred."""
+    offset = math.sqrt(np.square(strips.items.mean[strips.items.full]).sum())
+    return float(np.square((strips.survey.row_bound + offset) * strips.scale))
+
+
+def _affordable(outlet: Outlet, mu_squared: float, most: float) -> float:
+    """The exposure of a further release, or 0 if the job has too little left."""
+    half = (outlet.most - outlet.planned) / 2
+    return min(half, mu_squared / outlet.breadth, most) * (half > share(outlet) / 4)
+
+
+async def _parts(strips: Strips, frame: Frame) -> Block:
+    """Each row's hidden share, and its hidden squares outside the frame and the components."""
+    centre, is_narrow = await frame.centre(strips), strips.m == strips.job.columns
+    longest = strips.shape.longest if len(strips.items.full) else math.inf
+
+    def parts(_: int, z: Array, sizes: Array, unmuted: Array) -> Array:
+        share = np.where(sizes[:, 0] > longest, 1, 1 - np.square(unmuted[:, 0]))
+        outside = (np.square(sizes[:, 0]) - np.square(bounded.row_lengths(z + centre))).clip(0)
+        outside *= 1 if is_narrow else share
+        spares = share * np.square(bounded.row_lengths(z[:, strips.k :]))
+        return np.column_stack([share, outside, outside + spares])
+
+    unmuted = strips.lines.muted(strips.ones(), strips.survey.value_bound * strips.scale)
+    return mapped(3, parts, frame.z, strips.lines.sizes, unmuted)
+
+
+async def _total(strips: Strips, parts: Block, captured: float) -> tuple[float, float, float]:
+    """The most that the hidden squares add up to, a cap on one, and how many rows may top that.
+
+    One sum would have the noise of the farthest row. So the squares are summed band by band, from
+    a trifle of what is `captured` up to the first band that seems empty.
+    """
+
+    def within(low: float, high: float, _: int, own: Array) -> Array:
+        return np.asarray((own[:, 2:].clip(low, high) - low) / (high - low))
+
+    outlet, farthest, total = strips.outlet, _farthest(strips), 0.0
+    low, high = 0.0, min(COST_SLACK * captured or farthest, farthest)
+    exposure = min(share(outlet), _SUM_MU_SQUARED / outlet.breadth)
+    while True:
+        band = mapped(1, partial(within, low, high), parts)
+        sums = bounded.vectors(strips.site, strips.name("hidden"), strips.shards, band)
+        ((rows,),), deviation, _ = await outlet.small("variance", sums, exposure)
+        margin = max(_SURE * deviation, _FEWEST)
+        most = float(max(rows, 0) + margin)
+        if rows < margin:
+            return total and total + most * (high - low), high, most
+        if high == farthest or not (exposure := _affordable(outlet, _SUM_MU_SQUARED, exposure)):
+            return total + most * (farthest - low), farthest, 0.0
+        total, low, high = total + most * (high - low), high, min(_WIDER * high, farthest)
+
+
+def _vectors(_: int, z: Array, probed: Array, parts: Array) -> Array:
+    """The hidden parts on the frame, and at their true length on the probes outside it."""
+    share, outside, _squares = np.sqrt(parts).T
+    outside *= reciprocal(bounded.row_lengths(probed))
+    return np.hstack([bounded.times(z, share), bounded.times(probed, outside)])
+
+
+def _clipped(vectors: Block, k: int, cap: float) -> Block:
+    """With a square of at most `cap` in the first k columns, and the same in the others."""
+
+    def clipped(_: int, own: Array) -> Array:
+        halves = ((a, np.square(bounded.row_lengths(a))) for a in np.hsplit(own, [k]))
+        return np.hstack(
+            [bounded.times(a, np.sqrt(cap / square.clip(cap))) for a, square in halves]
+        )
+
+    return mapped(vectors.width, clipped, vectors)
+
+
+def _gain(values: Array, k: int, level: float, seen: Spectrum, total: float) -> float:
+    """What the best k directions have over the components, once the hidden parts count."""
+    most, spikes = np.minimum(seen.most, total), seen.vectors[:, seen.standing]
+    rest = np.full(PROBES, level + most[~seen.standing].max(initial=0))
+    gram = np.diag(np.r_[values, rest]) + spikes * most[seen.standing] @ spikes.T
+    return float(np.linalg.eigvalsh(gram)[-k:].sum() - gram.diagonal()[:k].sum())
