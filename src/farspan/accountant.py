@@ -21,9 +21,11 @@ DELTA = 1e-8  # of every epsilon that is stated or set
 FIRST_SHARE = 0.1
 FIRST_BREADTH = 128
 
-# No data can raise these two. journal/bug-crawlers-published-a-row.md has what lower ones cost.
+# No data can raise these. journal/bug-crawlers-published-a-row.md has what lower ones cost.
 MOST_BREADTH = 4096  # a whole row's mu squared, over the exposure that is paid for it
-MOST_MU_SQUARED = 20  # of one sum that is not divided by item
+MINORITY_BREADTH = 256  # the same, of a pass, unless most rows are broader than that
+MOST_MU_SQUARED = 45  # of one sum that is not divided by item
+MOST_GRAM_MU_SQUARED = 20  # the same, of one whose eigenvectors may be published
 
 _ROOT_TAU = math.sqrt(math.tau)
 _FAR = 30.0  # deviations; the mass beyond is under 1e-197

@@ -177,6 +177,7 @@ class Privacy(Struct, frozen=True, kw_only=True):
     epsilon: float
     delta: float
     mu_squared: float  # which adds up over jobs; see `accountant`
+    mass_noise: float | None = None  # for the next night: the deviation of an item's mass, per row
 
     def __str__(self) -> str:
         return (
@@ -209,6 +210,7 @@ class Lookout(Struct, frozen=True):
     strip_width: int  # which the probes follow
     squares: bytes  # float32: the mean Gram matrices on the probes, by band of length
     long_squares: float | None = None  # the long rows' mean part, if a few may make a component
+    edge: float | None = None  # about the largest variance that a direction outside had then
 
 
 class Outside(Struct, frozen=True):

@@ -20,8 +20,10 @@ def test_a_first_job_finds_components_that_lie_in_a_few_long_rows(run):  # noqa:
 def test_nights_keep_components_that_lie_in_a_few_large_values():
     import fresh_jobs
 
-    (_, sites, k, how), chain = fresh_jobs.case(2069), Chain(30)
-    first, *nights = (fresh_jobs.judge(chain, sites, k, **how) for _ in range(4))
-    assert not any("understated" in each.faults for each in nights)
-    if (worst := max(each.missed for each in nights)) > first.missed + 0.01:
-        pytest.fail(f"on the same rows, the miss rose from {first.missed:.1%} to {worst:.1%}")
+    _, sites, k, how = fresh_jobs.case(2069)
+    for secret in range(2069, 2085):  # it shows in about two chains of five
+        chain, how = Chain(30), how | {"secret": secret}
+        first, *nights = (fresh_jobs.judge(chain, sites, k, **how) for _ in range(4))
+        assert not any("understated" in each.faults for each in nights)
+        if (worst := max(each.missed for each in nights)) > first.missed + 0.01:
+            pytest.fail(f"on the same rows, the miss rose from {first.missed:.1%} to {worst:.1%}")

@@ -20,10 +20,12 @@ def test_the_stated_error_of_the_variances_is_under_ten_times_the_true_one():
 
 @known("a night has too few tries to find the cap for a component that is partly a spike")
 def test_nights_measure_variances_that_lie_partly_in_ten_rows_to_a_fifth():
-    for seed in 35, *range(10, 35):
+    """About one night in fifty does not."""
+    for seed in range(17, 47):
         parent = private(sites := with_spikes(seed), 12, row_bound=100.0)
-        night = private(sites, 12, parent, row_bound=100.0)
-        assert smooth_and_spiky(sites, night)[1].max(initial=0) < 0.2
+        for secret in range(8):
+            night = private(sites, 12, parent, row_bound=100.0, secret=secret)
+            assert smooth_and_spiky(sites, night)[1].max(initial=0) < 0.2
 
 
 @known("ratings are lowered by the stated cost, which is cautious")

@@ -1,5 +1,7 @@
 """Where noise drowns nearly every item, it is not published as their loadings."""
 
+from itertools import islice
+
 import numpy as np
 import pytest
 import scipy.sparse as sp
@@ -15,6 +17,16 @@ from tests.privacy.test_variances import errors
 def long_tail():
     recipe = Recipe(8000, 15_000, 5, values="binary")
     return [matrix(recipe, site) for site in range(recipe.sites)]
+
+
+def versions(sites, secret, jobs):
+    """Of so many jobs under a strict epsilon. Noise has up to half of the nights refused."""
+    chain = Chain(epsilon=4)
+    for _ in range(jobs):
+        try:
+            yield chain.night(sites, 16, ANY_COST, secret=secret)
+        except Refused as refusal:
+            assert chain.last and "no longer match" in str(refusal) and "--cold" in str(refusal)
 
 
 @pytest.mark.parametrize("secret", range(6))
@@ -33,23 +45,17 @@ def test_items_of_a_few_rows_stay_unresolved_under_a_strict_epsilon(secret):
 @pytest.mark.parametrize(("secret", "jobs"), [(1, 5), (26, 5), (40, 5), (52, 3)])
 def test_nights_keep_the_variances_of_items_whose_rows_no_histogram_shows(secret, jobs):
     """Caps that fit the other rows leave a hundredth. Without any, noise is 500 times as much."""
-    sites, chain = long_tail(), Chain(epsilon=4)
-    for _ in range(jobs):
-        result = chain.night(sites, 16, ANY_COST, secret=secret)
+    results = list(islice(versions(sites := long_tail(), secret, 2 * jobs), jobs))
+    assert len(results) == jobs
+    for result in results:
         worst, of_sum, _ = errors(sites, result)
         assert worst < 0.7 and of_sum < 0.35
 
 
 @pytest.mark.parametrize("secret", [52, 90, 93])
 def test_two_weeks_of_nights_on_few_rows_publish_true_variances_or_are_refused(secret):
-    sites, chain = long_tail(), Chain(epsilon=4)
-    for _ in range(14):
-        try:
-            result = chain.night(sites, 16, ANY_COST, secret=secret)
-        except Refused as refusal:
-            assert chain.last and "no longer match" in str(refusal) and "--cold" in str(refusal)
-        else:
-            assert errors(sites, result)[0] < 0.7
+    for result in versions(sites := long_tail(), secret, 14):
+        assert errors(sites, result)[0] < 0.7
 
 
 def test_masses_that_are_all_noise_do_not_prove_their_items_unused():

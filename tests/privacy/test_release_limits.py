@@ -16,14 +16,14 @@ from tests.privacy.test_price import ANY_COST, generated
 
 @pytest.fixture
 def paid(monkeypatch):
-    """Whether each release is a count, whether it has lines, its exposure and its mu squared."""
+    """Whether each release is a count or a Gram matrix, its line's bound, and what it paid."""
     found, release = [], Outlet.release
 
     async def releasing(outlet, kind, sums, *rest):
         before = outlet.exposure, outlet.mu_squared
         released = await release(outlet, kind, sums, *rest)
         amounts = outlet.exposure - before[0], outlet.mu_squared - before[1]
-        found.append((kind in ("fill", "moments"), sums.line_bound, *amounts))
+        found.append((kind in ("fill", "moments"), kind == "gram", sums.line_bound, *amounts))
         return released
 
     monkeypatch.setattr(Outlet, "release", releasing)
@@ -31,10 +31,10 @@ def paid(monkeypatch):
 
 
 def assert_limited(paid, breadth):
-    counts, lines, exposures, mu_squares = np.array(paid).T
-    assert mu_squares[lines == 0].max() < 20.001
+    counts, grams, lines, exposures, mu_squares = np.array(paid).T
+    assert mu_squares[lines == 0].max() < 45.001 and mu_squares[grams == 1].max() < 20.001
     assert (mu_squares / exposures)[counts == 0].max() < breadth * 1.001
-    assert (mu_squares / exposures).max() < min(4 * breadth, 4096) * 1.001
+    assert (mu_squares / exposures).max() < min(2 * breadth, 4096) * 1.001
 
 
 @pytest.mark.parametrize("idf", [False, True])
@@ -43,14 +43,14 @@ def test_crawlers_do_not_lower_the_other_rows_noise(paid, idf):
     users = generated(9000, 3000, 12, sites=3, values="binary")
     sites, how = [sp.vstack([x, crawlers], "csr") for x in users], Weighting(idf=idf)
     private(sites, 4, first := private(sites, 4, weighting=how), weighting=how)
-    assert first.solution.privacy.epsilon < 600
-    assert_limited(paid, 128)
+    assert first.solution.privacy.epsilon < 850
+    assert_limited(paid, 256)
 
 
 def test_values_that_shrink_under_the_row_bound_do_not_raise_a_night_s_epsilon(paid):
     sites = generated(9000, 1000, 12, sites=3)
     private([x / 3600 for x in sites], 4, private(sites, 4))
-    assert_limited(paid, 128)
+    assert_limited(paid, 256)
 
 
 def test_even_the_broadest_rows_have_a_ceiling(paid):

@@ -21,17 +21,17 @@ from farspan.algorithm.privacy import bounded
 from farspan.algorithm.privacy.crowd import Spectrum
 from farspan.algorithm.privacy.lookout import PROBES, Probes, Sketch, released_grams
 from farspan.algorithm.privacy.passes import Frame
-from farspan.algorithm.privacy.release import Outlet
 from farspan.algorithm.privacy.strips import Strips
 from farspan.arrays import Array, reciprocal
 from farspan.dataflow.blocks import Block, mapped
-from farspan.specs import COST_SLACK
+from farspan.specs import COST_FACTOR, COST_SLACK
 
-_SHARE = 0.08  # of the usual exposure
+_SHARES = 0.011, 0.08  # of the usual exposure, in a first job and in a night
 _SUM_MU_SQUARED = 4  # the most for a sum, which then shows three rows
 _GRAM_MU_SQUARED = 2  # the most for the matrix, in which a row of one large value has its item
 _SURE = 2.5  # deviations
 _FEWEST = 2  # rows. A sum of fewer is not examined, so that nothing is spent on one person.
+_SHARP = 200  # caps, at a mu of 1: ten times the strongest direction that the matrix's noise makes
 _WIDER = 4  # each band's top, over the last one's
 
 
@@ -42,16 +42,23 @@ class Hidden(NamedTuple):
     unseen: float  # the most that rows may have which are too far out to price, and too few to show
 
 
-def share(outlet: Outlet) -> float:
+def share(strips: Strips) -> float:
     """The exposure that the solver must leave for the check, which also uses any that is spare."""
-    return outlet.share(_SHARE, _SUM_MU_SQUARED / FIRST_BREADTH)
+    if strips.support.shown.all() and not len(strips.items.full) and not _is_narrow(strips):
+        return 0.0  # no row can have a hidden part
+    own = _SHARES[strips.job.layout.inherited > 0]
+    return strips.outlet.share(own, _SUM_MU_SQUARED / FIRST_BREADTH)
 
 
-async def hidden(strips: Strips, probes: Probes, frame: Frame, level: float) -> Hidden:
-    """A usual direction outside the `frame` has the sum of squares `level`."""
+async def hidden(strips: Strips, probes: Probes, frame: Frame, level: float, cost: float) -> Hidden:
+    """Beyond a `cost`. A usual direction outside the `frame` has the sum of squares `level`."""
+    if not share(strips) or COST_FACTOR * cost >= 1:  # such a cost allows any miss already
+        return Hidden(0, 0)
     parts = strips.kept(await _parts(strips, frame), strips.rows.shard_holders)
-    total, cap, rows = await _total(strips, parts, float(frame.values[: strips.k].sum()))
-    if total and (exposure := _affordable(strips.outlet, _GRAM_MU_SQUARED, math.inf)):
+    outlet, values = strips.outlet, frame.values[: strips.k]
+    total, cap, rows = await _total(strips, parts, float(values.sum()))
+    enough = np.square(_SHARP * cap / max(values.min(), cap)) / outlet.breadth
+    if total and (exposure := _affordable(strips, _GRAM_MU_SQUARED, max(enough, share(strips)))):
         probed = await probes.outside(frame, muted=False)
         vectors = mapped(strips.m + PROBES, _vectors, frame.z, probed, parts)
         # A row's part in the components must not crowd out the rest of it.
@@ -61,21 +68,26 @@ async def hidden(strips: Strips, probes: Probes, frame: Frame, level: float) -> 
     return Hidden(total, rows * _farthest(strips) * bool(len(strips.items.full)))
 
 
+def _is_narrow(strips: Strips) -> bool:
+    return strips.m == strips.job.columns
+
+
 def _farthest(strips: Strips) -> float:
     """The largest squared length of a bounded row whose full columns have been centred."""
     offset = math.sqrt(np.square(strips.items.mean[strips.items.full]).sum())
     return float(np.square((strips.survey.row_bound + offset) * strips.scale))
 
 
-def _affordable(outlet: Outlet, mu_squared: float, most: float) -> float:
+def _affordable(strips: Strips, mu_squared: float, most: float) -> float:
     """The exposure of a further release, or 0 if the job has too little left."""
+    outlet = strips.outlet
     half = (outlet.most - outlet.planned) / 2
-    return min(half, mu_squared / outlet.breadth, most) * (half > share(outlet) / 4)
+    return min(half, mu_squared / outlet.breadth, most) * (half > share(strips) / 4)
 
 
 async def _parts(strips: Strips, frame: Frame) -> Block:
     """Each row's hidden share, and its hidden squares outside the frame and the components."""
-    centre, is_narrow = await frame.centre(strips), strips.m == strips.job.columns
+    centre, is_narrow = await frame.centre(strips), _is_narrow(strips)
     longest = strips.shape.longest if len(strips.items.full) else math.inf
 
     def parts(_: int, z: Array, sizes: Array, unmuted: Array) -> Array:
@@ -92,16 +104,17 @@ async def _parts(strips: Strips, frame: Frame) -> Block:
 async def _total(strips: Strips, parts: Block, captured: float) -> tuple[float, float, float]:
     """The most that the hidden squares add up to, a cap on one, and how many rows may top that.
 
-    One sum would have the noise of the farthest row. So the squares are summed band by band, from
-    a trifle of what is `captured` up to the first band that seems empty.
+    One sum would have the noise of the farthest row. So the squares are summed band by band, up to
+    the first that seems empty. The lowest band's noise hides only a trifle of what is `captured`.
     """
 
     def within(low: float, high: float, _: int, own: Array) -> Array:
         return np.asarray((own[:, 2:].clip(low, high) - low) / (high - low))
 
     outlet, farthest, total = strips.outlet, _farthest(strips), 0.0
-    low, high = 0.0, min(COST_SLACK * captured or farthest, farthest)
-    exposure = min(share(outlet), _SUM_MU_SQUARED / outlet.breadth)
+    exposure = min(share(strips), _SUM_MU_SQUARED / outlet.breadth)
+    blind = _SURE * math.sqrt(outlet.crowding() / (exposure * outlet.breadth))  # in rows
+    low, high = 0.0, min(COST_SLACK * captured / blind or farthest, farthest)
     while True:
         band = mapped(1, partial(within, low, high), parts)
         sums = bounded.vectors(strips.site, strips.name("hidden"), strips.shards, band)
@@ -110,7 +123,7 @@ async def _total(strips: Strips, parts: Block, captured: float) -> tuple[float, 
         most = float(max(rows, 0) + margin)
         if rows < margin:
             return total and total + most * (high - low), high, most
-        if high == farthest or not (exposure := _affordable(outlet, _SUM_MU_SQUARED, exposure)):
+        if high == farthest or not (exposure := _affordable(strips, _SUM_MU_SQUARED, exposure)):
             return total + most * (farthest - low), farthest, 0.0
         total, low, high = total + most * (high - low), high, min(_WIDER * high, farthest)
 

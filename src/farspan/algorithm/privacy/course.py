@@ -14,7 +14,7 @@ from farspan.algorithm.privacy.crowd import QUIET
 from farspan.algorithm.privacy.estimate import Estimate
 from farspan.algorithm.privacy.gram import Ritz
 from farspan.algorithm.privacy.lookout import Probes, exposure_to_see
-from farspan.algorithm.privacy.outside import Outside
+from farspan.algorithm.privacy.outside import Outside, gain
 from farspan.algorithm.privacy.pace import CLEAR, Pace
 from farspan.algorithm.privacy.passes import Dose, Frame, flatness
 from farspan.algorithm.privacy.price import Price
@@ -79,7 +79,7 @@ class Course:
         self._is_clear = False  # as by `_may_leap`, after the last pass
         self._early_pass = 0.0  # the most for each pass before a second forecast, if one comes
         worth = max(self.job.settings.loss / 2, _WORTH * self.before)
-        self.watch = Watch(strips, self.probes, parent.lookout if parent else None, worth)
+        self.watch = Watch(strips, self.probes, parent, worth)
         if parent and parent.loud and self.before > _LOUD:
             strips.loud, strips.m = True, strips.k + len(parent.spare_variances or [])
         self.reserve = sum(map(self._usual, [_LOOK, _RITZ, _VARIANCES, _WIDE, _CROWDS, _PRICE]))
@@ -112,7 +112,9 @@ class Course:
             found = await self.passes(await estimate.first(strips), pace, True)
         found = await self.watch.searched(found, look, self.spare, False)
         found, measured = await self.checked(found)
-        if self.warm and self.is_dearer(measured):
+        if is_overtaken := self._may_be_overtaken():
+            found = await self.watch.searched_afresh(found.floored(strips), self.spare)
+        if is_overtaken or (self.warm and self.is_dearer(measured)):
             more = _SPARE * self.spare
             at_once = not self.job.layout.small and (self.missed or 0) < self.job.settings.loss
             pace = self.pace(more, more if at_once else more / 4)
@@ -253,11 +255,19 @@ class Course:
         end = 0.999 * outlet.most - exposure  # of all other releases
         ceiling = found.values[strips.k :].max(initial=0) if has_wide else math.inf  # of the spares
         hidden, long_rows = await self.watch.rivals(new.frame, end - outlet.planned, ceiling)
-        rivals = [hidden, items, crowds + outside.level]
+        steady = self.watch.steady(self.variances.deviations)
+        rivals = [hidden, items, crowds + outside.level, steady]
         if has_wide:  # the variances' caps may have cut a spare
             rivals.append(found.values[strips.k :])
+        blurs = found.noise * (old.frame.values @ np.square(found.mix))
         known = price.Found(
-            new.frame, self.variances.deviations, centre, outside, rivals, long_rows is not None
+            new.frame,
+            self.variances.deviations,
+            blurs,
+            centre,
+            outside,
+            rivals,
+            long_rows is not None,
         )
         spare = _CHECK_SPARE[self.warm] * (end - outlet.planned)
         is_quiet &= abs(float(new.frame.values[: strips.k].sum()) / self._captured - 1) < _STEADY
@@ -290,8 +300,18 @@ class Course:
         """Whether a night has lost so much against its parent that it should spend more."""
         before, loss = self.before, self.job.settings.loss
         dear = measured.least > _DEARER * before + loss or before < MAX_PRIVACY_COST < measured.cost
+        return dear and self._can_go_on
+
+    def _may_be_overtaken(self) -> bool:
+        """Whether a night's components have sunk so far that it should search afresh."""
+        values = self.variances.values[: self.strips.k]
+        most = gain(values, self.watch.steady(self.variances.deviations))
+        return bool(most > self.job.settings.loss * values.sum()) and self._can_go_on
+
+    @property
+    def _can_go_on(self) -> bool:
         worth = self.spare > self.outlet.usual and not self.strips.loud
-        return dear and worth and self.job.settings.rounds is None
+        return worth and self.job.settings.rounds is None
 
 
 def _catalogue_change(strips: Strips) -> float:

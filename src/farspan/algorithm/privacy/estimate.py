@@ -32,7 +32,7 @@ _WIDE_RANGE = 1000
 _USEFUL = 0.05  # of a value: the noise on a whole row of a Gram matrix
 _UNEVEN = 3  # the mean rise of the values over their median rise
 _MOST_MAGNIFIED = 3
-_FLOORS = 0.01, 0.4  # of the components' mean value, and of their least
+FAINT, _LEAST_SPARE = 0.01, 0.4  # floors: of the components' mean value, and of their least
 _TAILS = 4  # deviations of the noise in a line
 _USUAL = 3  # times a line's mean loading. Few are larger.
 _GROWTH = 4  # times such a larger one: the most that a pass may move it
@@ -80,8 +80,8 @@ def floored(strips: Strips, values: Array, judged: int) -> Array:
     A weak direction takes in what noise has left of the strong ones, so by the next pass it may
     have far more variance. Its scores would then take up the whole cap.
     """
-    least = max(_FLOORS[0] * values[:judged].mean(), strips.least_value)
-    return np.asarray(values.clip(max(least, _FLOORS[1] * values[:judged].min())))
+    least = max(FAINT * values[:judged].mean(), strips.least_value)
+    return np.asarray(values.clip(max(least, _LEAST_SPARE * values[:judged].min())))
 
 
 def beside_noise(mix: Array, old: Array, new: Array) -> Array:
@@ -124,7 +124,7 @@ async def framed(
     blocks, m = [frame.w for frame in (against, base) if frame] + [w], w.width
     overlap, compute = mirrored(await strips.sum(_overlap, *blocks)), strips.site.compute
     mix = (await compute(orthonormal, overlap[-m:, -m:] if base else overlap))[:, -m:]
-    least = max(values.max() / _WIDE_RANGE, 2 * _FLOORS[0] * values[: strips.k].mean())
+    least = max(values.max() / _WIDE_RANGE, 2 * FAINT * values[: strips.k].mean())
     fine = strips.rows.layout.small or values.min() < least
     along = overlap[:m, m:] @ mix if base else np.zeros((0, m))
     rounded, scores = strips.multiplied(mixed(blocks, np.vstack([-along, mix])), fine)
@@ -135,7 +135,7 @@ async def framed(
     return frame._replace(mix=frame.mix @ await compute(orthonormal, overlap)), mix
 
 
-def _random(strips: Strips, width: int, strip: int) -> Array:
+def at_random(strips: Strips, width: int, strip: int) -> Array:
     """Directions of about unit length, which favour the widest items."""
     signs = random_bytes((len(strips.places(strip)), width), 5, strip) >> 7 | 1
     return np.asarray(signs * strips.of(strips.favour, strip)[:, None].astype(np.float32))
@@ -167,7 +167,7 @@ async def first(strips: Strips) -> Estimate:
     length = np.sqrt(np.square(strips.items.mean).sum(keepdims=True))
 
     def start(strip: int) -> Array:
-        w = _random(strips, m, strip)
+        w = at_random(strips, m, strip)
         own = np.flatnonzero(widest // layout.strip_width == strip)
         w[np.searchsorted(strips.places(strip), widest[own] % layout.strip_width), own] += 0.5
         w[:, 0] += 4 * strips.of(strips.items.mean, strip) * reciprocal(length)
@@ -194,7 +194,7 @@ async def inherited(strips: Strips) -> Estimate:
         table[:, -1] *= np.square(1 + gained)
         table[:, -1] += np.square(gained) * _mean_squares(strips, table, values)
         table[:, :-1] *= (left * (1 + gained))[:, None].astype(np.float32)
-        table[:, :-1] += _SEED * _random(strips, strips.m, strip)
+        table[:, :-1] += _SEED * at_random(strips, strips.m, strip)
         return table
 
     async def part(strip: int) -> Deferred:

@@ -12,7 +12,7 @@ from farspan.accountant import epsilon_of
 from farspan.algorithm.privacy.estimate import Step
 from farspan.algorithm.privacy.lookout import PROBES, Probes
 from farspan.algorithm.privacy.passes import flatness
-from farspan.algorithm.privacy.release import FORECAST_SHARE, Outlet
+from farspan.algorithm.privacy.release import Outlet
 from farspan.algorithm.privacy.strips import Strips
 from farspan.dataflow.blocks import mixed
 from farspan.errors import Refused
@@ -49,7 +49,7 @@ async def first(strips: Strips, probes: Probes, exposure: float) -> tuple[float,
 
 def affordable(outlet: Outlet) -> float:
     """The most for each pass before the second forecast. Infinite if too little is left anyway."""
-    each = (FORECAST_SHARE * outlet.usual - outlet.planned) / PASSES
+    each = outlet.left_for_forecast / PASSES
     return each if each > _LEAST_PASS * outlet.usual else math.inf
 
 

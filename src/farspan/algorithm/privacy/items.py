@@ -29,6 +29,7 @@ _MOST_RECOUNT, _RECOUNT_SHARE = 0.18, 0.25  # its exposure, and its share of wha
 _SURE = 5.5  # deviations, of one item among all
 _CLEAR = 4  # the same, of a fall and of what is left after it
 _ARRIVED = 3  # the same, of a mass that may be new. Twice as many need no second count.
+_COUNTED = 2.5  # the same, of a mass whose item surely has rows
 _TOGETHER = 3.5  # the same, of the fall of all items of like mass
 _SUSPECT = 2  # the same, of such a fall that is worth a check
 _CHECK = 4  # times the exposure of a night's count. A true fall of 2 deviations then has 4.5.
@@ -50,6 +51,7 @@ class Items(NamedTuple):
     noise: float  # the deviation of tonight's sums
     held_back: Array  # how far each mean, times the rows, has been kept from tonight's sum
     doubts: Array  # the deviation of each mass
+    kept_noise: float  # that of the noise in a usual mass, which the next night inherits
     news: Array  # how far each mass has risen
     learned: Array  # the mass from which an item's line was learned
     left: Array  # the share of that which it still has, if it has lost most, and else 1
@@ -61,7 +63,13 @@ class Items(NamedTuple):
     surge: float  # the most that the masses' sure rises may add to one direction's squares
     blur: float  # as in `Counts`
     recounted: float  # the exposure of any further counts
+    tonight: Array  # the masses without their joint lag, for adding up
     total: float  # of tonight's masses, which has none of the bias that blending gives faint ones
+
+    @property
+    def uncounted(self) -> Array:
+        """Whether each item may have no row, for all that its mass shows."""
+        return np.asarray(self.mass <= _COUNTED * self.doubts)
 
     def sum_error(self, cut_off: float) -> float:
         """The deviation of any one item's mean times the rows, with the most bias that it may have.
@@ -75,7 +83,8 @@ class Items(NamedTuple):
         return self._replace(
             mean=self.mean / units,
             mass=self.mass / units,
-            total=self.total + float(self.mass @ (1 / units - 1)),
+            tonight=self.tonight / units,
+            total=self.total + float(self.tonight @ (1 / units - 1)),
             noise=float(self.noise / units.min()),
             held_back=self.held_back / units,
             doubts=self.doubts / units,
@@ -90,13 +99,14 @@ class Known(NamedTuple):
     mean: Array
     mass: Array
     learned: Array
+    noise: Array  # as `Items.kept_noise`, or 0 if the parent does not state it
     odds: Array
     stated: Array
     watched: Array  # whether an item is published, or only held back since it may have left
 
     def times(self, units: Array) -> "Known":
         """With each item's figures multiplied by its unit."""
-        return Known(self.mean * units, self.mass * units, self.learned * units, *self[3:])
+        return self._replace(**{name: getattr(self, name) * units for name in self._fields[:4]})
 
 
 class Counts(NamedTuple):
@@ -171,7 +181,8 @@ def _gains(seen: Array, old: Array, noise: float, usual_value: float, warm: bool
 async def of_parent(site: Site, job: Job, source: Source, rows: int) -> Known:
     """For so many rows."""
     if not job.layout.inherited:
-        return Known(*[np.zeros(job.columns)] * 4, *[np.zeros(job.columns, bool)] * 2)
+        zeros, none = np.zeros(job.columns), np.zeros(job.columns, bool)
+        return Known(zeros, zeros, zeros, zeros, zeros, none, none)
 
     async def of_strip(strip: int) -> Arrays:
         old = await read_parent(site, job.layout, source, strip)
@@ -185,7 +196,8 @@ async def of_parent(site: Site, job: Job, source: Source, rows: int) -> Known:
     # New rows may lack the old items, so a line was learned from no more rows than it had.
     mass, learned = mass * np.float64(rows), learned * np.float64(min(rows, solution.rows))
     watched = published | ((odds > 1) & (odds <= absence.MOST_ODDS))
-    return Known(mean, mass, learned, odds, stated, watched)
+    noise = rows * (solution.privacy.mass_noise or 0.0) if solution.privacy else 0.0
+    return Known(mean, mass, learned, np.broadcast_to(noise, len(mass)), odds, stated, watched)
 
 
 def offsets(outlet: Outlet, mean: Array, survey: Survey) -> Array:
@@ -254,7 +266,16 @@ def _total(seen: _Seen, most: float) -> float:
     """Of all masses. Their noise can exceed that, so it is drawn towards the `most` it may be."""
     noise = len(seen.mass) * seen.noise * seen.noise
     total = float(seen.mass.sum())
-    return total + (most - total) * noise / (noise + most * most / 4)
+    return min(total + (most - total) * noise / (noise + most * most / 4), most)
+
+
+def _caught_up(blended: Array, seen: Array, watched: Array) -> Array:
+    """Masses whose sum over the `watched` items is the one that was `seen` tonight.
+
+    Tonight's noise had no say in which items those are, as it has in which are published.
+    """
+    weights = blended.clip(0) * watched
+    return np.asarray(blended + weights * ((seen - blended) @ watched / (weights.sum() or 1)))
 
 
 def _items(
@@ -275,7 +296,10 @@ def _items(
     gains = partial(_gains, noise=seen.noise, usual_value=survey.usual_value, warm=warm)
     sums = old_sums + np.maximum(gains(seen.sums, old_sums), anew) * (seen.sums - old_sums)
     gain = np.maximum(gains(seen.mass, old.mass), anew) if warm else np.ones(job.columns)
-    mass, doubts = old.mass + gain * (seen.mass - old.mass), np.sqrt(gain) * seen.noise
+    mass = old.mass + gain * (seen.mass - old.mass)
+    # The gains take the parent's masses for far better than tonight's, which they need not be.
+    noises = np.sqrt(np.square((1 - gain) * old.noise) + np.square(gain * seen.noise))
+    doubts = np.maximum(np.sqrt(gain) * seen.noise, noises)
     fallen = anew | (old.learned - mass > np.maximum(_CLEAR * doubts, old.learned / 2))
     remaining = mass * (mass > _CLEAR * doubts) * reciprocal(old.learned)
     left = np.where(fallen & (old.learned > 0), remaining.clip(0, 1), 1)
@@ -294,6 +318,7 @@ def _items(
         noise=seen.noise,
         held_back=abs(sums * (left > 0) - seen.sums),
         doubts=doubts,
+        kept_noise=float(np.median(noises)),
         news=news,
         learned=learned,
         left=left,
@@ -305,6 +330,7 @@ def _items(
         surge=float(np.square(sure).sum() * survey.value_bound / (sure.max() or 1)),
         blur=blur,
         recounted=recounted,
+        tonight=_caught_up(mass, seen.mass, old.watched),
         total=_total(seen, outlet.entries * survey.value_bound),
     )
 

@@ -125,6 +125,7 @@ class Sight(NamedTuple):
     leads: Array  # mixes of the probes that have risen most, whether or not they stand out
     blind: float  # the largest rise that rows at the bound may have made unseen
     blurred: float  # a rise that other changes may hide
+    growth: float  # the factor by which all of it has grown since the last search, which is no rise
     scores: Block  # as by `Probes.outside`
     gram: Array  # of those
     noise: float  # the deviation of an entry off its diagonal
@@ -263,12 +264,14 @@ async def look(
     once.drop()
     grams, noises = map(np.array, zip(*released, strict=True))
     unit, earlier = strips.n * strips.scale**2, np.zeros_like(grams)
+    growth = 1.0
     kept = (grams[:, *places] / (unit * bound * bound)).astype("<f4").tobytes()
     now = Lookout(long / strips.scale, bound, strips.rows.layout.strip_width, kept)
     if old:
         packed = np.frombuffer(old.squares, "<f4").reshape(len(grams), -1, 1)
         earlier = np.array([bounded.triangle(each) for each in packed]) * (unit * old.unit**2)
-        earlier *= np.clip(np.trace(grams[0]) / (np.trace(earlier[0]) or 1), 0.5, 2)
+        growth = float(np.clip(np.trace(grams[0]) / (np.trace(earlier[0]) or 1), 0.5, 2))
+        earlier *= growth
     changes = list(map(_Spectrum.of, grams - earlier, noises))
     trends = _trends(changes, np.diff(edges), _Spectrum.of(earlier.sum(axis=0), 0), ceiling)
     standing = _standing(grams[-1], noises[-1], earlier[-1])
@@ -282,7 +285,9 @@ async def look(
     longest = np.hstack([_Spectrum.of(each[-1], 0).spiked() for each in (grams, earlier)])
     rows = max([_hinted_rows(changes, np.diff(edges), earlier), *(each.rows for each in trends)])
     hinted = min(rows * strips.shape.longest**2, blind)  # a larger rise is measured well enough
-    return Sight(now, trends, standing, longest, hinted, leads, blind, blurred, outside, *whole)
+    return Sight(
+        now, trends, standing, longest, hinted, leads, blind, blurred, growth, outside, *whole
+    )
 
 
 async def long_squares(strips: Strips, long: float, exposure: float) -> tuple[float, float]:

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from farspan.accountant import MOST_MU_SQUARED
 from farspan.algorithm.privacy import bounded, passes, shrink, wide
 from farspan.algorithm.privacy.histograms import histograms
 from farspan.algorithm.privacy.lookout import PROBES, Probes
@@ -53,6 +54,7 @@ class Found(NamedTuple):
 
     frame: Frame  # the components and then the spares, with their measured values
     deviations: Array  # of those values
+    blurs: Array  # of Rayleigh-Ritz: times another's, the variance of two directions' product
     centre: Array  # the rows' mean scores
     outside: Outside
     rivals: list[Array]  # the values of some directions outside, in lists that may overlap
@@ -101,6 +103,7 @@ async def _products(
     counting = _TAIL_MU_SQUARED / outlet.breadth
     counting *= counting < exposure / 2
     units, mu_squared = np.sqrt(values / n), ((1 - _CAPS) * exposure - counting) * outlet.breadth
+    mu_squared = min(mu_squared, MOST_MU_SQUARED)
     root = math.sqrt(max(mu_squared / _VALUE_MU_SQUARED, 1))
     width = PROBES + len(frame.values) - k
 
@@ -209,7 +212,10 @@ def _residuals(found: Found, seen: _Products, loss: _Loss) -> Array:
     k, noise = len(seen.noise), np.square(seen.noise)
     values, deviations = found.frame.values[:k], found.deviations[:k]
     squares = loss.squares + (np.square(seen.spares) - noise).sum(axis=0).clip(0)
-    unmeasured = deviations * deviations.max()  # about the square of two components' product
+    # Components' products with each other are not measured, so they must be too small to matter.
+    blurs = found.blurs[:k]
+    unturned = (np.outer(blurs, blurs) * (1 - np.eye(k))).max(axis=0)
+    unmeasured = np.maximum(deviations * deviations.max(), unturned)
     clear = (np.maximum(PROBES * noise, unmeasured) < _MOST_NOISE * squares) & (values > 0)
     if not clear.all() or seen.kept < _LEAST_KEPT or seen.beyond:
         return np.zeros(0)
@@ -285,7 +291,9 @@ def _again(strips: Strips, found: Found, probing: Probing, loss: _Loss, first: P
     if first.cost < (1 - _DRIFT) * before - probing.doubt:  # perhaps only as the cap is lower
         exposure = max(exposure, 3 * _TAIL_MU_SQUARED / strips.outlet.breadth)
     elif first.cost < (1 + _DRIFT) * before + allowed:
-        return 0
+        if not 0 < (1 + _DRIFT) * before < first.cost or allowed > probing.doubt:
+            return 0
+        exposure = min(exposure, 2 * probing.usual)  # doubt alone may have raised so small a cost
     exposure = min(exposure, probing.spare)
     return exposure if exposure >= 2 * probing.usual else 0
 

@@ -22,8 +22,7 @@ from farspan.specs import MIN_RELIABILITY
 _MOST_GUIDES = 1024
 _GUIDING = 0.25  # of the items, at most
 _TURNING = 0.5  # of a component's noise: about the part that turns it towards its rivals
-_COUNTED = 2.5  # deviations of a mass, under which its item may have no row
-_UNCOUNTED = 0.58  # the most for such an item, as the error of its mean can pass for signal
+_UNCOUNTED = 0.58  # the most for an item that may have no row, whose mean's error seems signal
 _CLEAR = 0.7  # the cosine of a line that is half signal
 _LONGEST = 3  # times its noise: the most that a line counts for when that noise is measured
 
@@ -55,7 +54,7 @@ async def _noise_of_drowned(strips: Strips, table: Block, deviations: Array) -> 
     items, as the directions' values then swing from pass to pass. Other jobs get None.
     """
     items, width = strips.items, len(deviations)
-    faint = (items.mass < _COUNTED * items.doubts) & np.isfinite(strips.scales)
+    faint = items.uncounted & np.isfinite(strips.scales)
     if (count := np.count_nonzero(faint)) <= width:
         return None
 
@@ -140,15 +139,15 @@ async def _rated(
         agreeing, whole = (weighted_squares(found, each / values[:k]) for each in (agreements, 1))
         ratings = cosines * agreeing * reciprocal(whole)
         unused = strips.of(strips.items.unused, strip)
-        mass, doubt = strips.of(strips.items.mass, strip), strips.of(strips.items.doubts, strip)
-        counted = (mass > _COUNTED * doubt) | (not strips.job.layout.small)  # or it would not cross
+        most = np.where(strips.of(uncounted, strip), _UNCOUNTED, 1)
         resolved = clear | ((cosines >= MIN_RELIABILITY) & ~unused)
         resolved &= ~strips.of(strips.items.gone, strip)
-        ratings = ratings.clip(MIN_RELIABILITY, np.where(counted, 1, _UNCOUNTED)) * resolved
+        ratings = ratings.clip(MIN_RELIABILITY, most) * resolved
         found = scaled(found, noises(table) * (resolved | (not last)), 1 / deviations, more=1)
         found[:, -1] = ratings
         return found
 
+    uncounted = strips.items.uncounted & strips.job.layout.small  # or it would not have crossed
     guiding = await strips.site.compute(_guiding, strips)
     guides, counts = await both(strips.sum(guides_in, table), strips.sum(census, table))
     whole, noise, squares, components = counts

@@ -17,7 +17,13 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import structs
 
-from farspan.accountant import FIRST_BREADTH, MOST_BREADTH, MOST_MU_SQUARED
+from farspan.accountant import (
+    FIRST_BREADTH,
+    MINORITY_BREADTH,
+    MOST_BREADTH,
+    MOST_GRAM_MU_SQUARED,
+    MOST_MU_SQUARED,
+)
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.privacy.bounded import Sum
 from farspan.arrays import Array
@@ -44,8 +50,10 @@ _TAILS = 8  # deviations of the total's noise that its bits must hold
 _COUNT_SHARE = 0.01  # of the usual mu squared, for the number of rows
 _COUNT_BREADTHS = 4  # at 1, nights on usual rows are slow to see that an item has left
 _ENTRIES_BITS = 7  # so that their number is right to 1%
-FORECAST_SHARE = 0.158  # of a first job's usual exposure. That is under a twentieth of the budget.
+_FORECAST_SHARE = 0.158  # of a first job's usual exposure, and under a twentieth of the budget
 _ONE_EARLY = 2 / 3  # of what is left of that: the most for one release before the first forecast
+_ONE_LATE = 0.95  # the same, of what is left beside an exposure that is kept back
+_AMPLE = 4  # times an exposure: a spare one that is unlikely to be spent down to that
 _ANSWERS = {
     "fill": "idf",
     "moments": "mean",
@@ -112,7 +120,8 @@ class Outlet:
             self.most = min(allowed.most, allowed.most_mu_squared / self.most_breadth)
         self.breadth = min(FIRST_BREADTH, self.most_breadth)
         self.planned = self.exposure = self.mu_squared = 0.0  # the last two are what was paid
-        self.awaits_forecast = not job.layout.inherited
+        self.awaits_forecast, self._kept = not job.layout.inherited, 0.0
+        self._for_forecast = _FORECAST_SHARE * self.usual
 
     @classmethod
     async def open(
@@ -160,6 +169,11 @@ class Outlet:
         """The `breadth` of the items' counts and sums, which scale no broad row down."""
         return min(_COUNT_BREADTHS * self.breadth, MOST_BREADTH, self.most_breadth)
 
+    @property
+    def left_for_forecast(self) -> float:
+        """The exposure that a first job may still spend before its last forecast."""
+        return self._for_forecast - self.planned
+
     def crowding(self, masked: bool = True) -> float:
         """The total's variance of noise, over what any one site faces of it."""
         sites = self.private_sites
@@ -171,16 +185,21 @@ class Outlet:
 
     @contextmanager
     def keeping(self, exposure: float) -> Iterator[None]:
-        """Within this, the job plans as if its allowance lacked that exposure."""
-        allowed = self.usual, self.most
-        self.most -= exposure
-        self.usual = min(self.usual, self.most)
-        yield
-        self.usual, self.most = allowed
+        """No release within this takes that last exposure of the allowance.
 
-    def widen(self, median: float) -> None:
-        """To the breadth of the `median` row, so that no minority lowers the others' noise."""
-        self.breadth = min(max(median, self.breadth), MOST_BREADTH, self.most_breadth)
+        A job with little to spare also plans without it, so that its last releases are not cut.
+        """
+        allowed, self._kept = (self.usual, self.most), exposure
+        if self.most - self.usual < _AMPLE * exposure:
+            self.most, self._kept = self.most - exposure, 0.0
+            self.usual = min(self.usual, self.most)
+        yield
+        (self.usual, self.most), self._kept = allowed, 0.0
+
+    def widen(self, median: float, broad: float = 0) -> None:
+        """To the breadth of the `median` row, and a little way towards that of the `broad` ones."""
+        wanted = max(self.breadth, median, min(broad, MINORITY_BREADTH))
+        self.breadth = min(wanted, MOST_BREADTH, self.most_breadth)
 
     def follow(self, *labels: Label) -> None:
         """Later noise and masks also depend on these released values."""
@@ -198,11 +217,17 @@ class Outlet:
         exposure = float(exposure)  # numpy's floats cannot be put in a ledger or a manifest
         bound, line = float(sums.bound) * _SLACK, float(sums.line_bound) * _SLACK
         if not line:
-            exposure = min(exposure, MOST_MU_SQUARED / self.breadth)
+            most = MOST_GRAM_MU_SQUARED if kind == "gram" else MOST_MU_SQUARED
+            exposure = min(exposure, most / self.breadth)
         if self.awaits_forecast:
-            exposure = min(exposure, _ONE_EARLY * (FORECAST_SHARE * self.usual - self.planned))
+            exposure = min(exposure, _ONE_EARLY * self.left_for_forecast)
+        if self._kept:
+            exposure = min(exposure, _ONE_LATE * (self.most - self._kept - self.planned))
         breadth = self.count_breadth if kind in ("fill", "moments") else self.breadth
-        deviation = max(line, bound / math.sqrt(breadth)) / math.sqrt(exposure)
+        spread = bound / math.sqrt(breadth)  # in a pass, that is the line's bound but for rounding
+        deviation = (line if math.isclose(line, spread) else max(line, spread)) / math.sqrt(
+            exposure
+        )
         assert 0 < deviation < math.inf, f"the noise of {kind} has the deviation {deviation}"
         mu_squared = (bound / deviation) * (bound / deviation)
         shown = (line / deviation) * (line / deviation) if line else exposure

@@ -8,6 +8,7 @@ rows, which gives about the trend itself. Power iteration does the rest.
 import itertools
 import math
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -32,7 +33,7 @@ from farspan.algorithm.privacy.passes import Dose, Frame
 from farspan.algorithm.privacy.strips import Strips
 from farspan.arrays import Array, reciprocal
 from farspan.dataflow.blocks import Block, combine, inner, mapped, mixed
-from farspan.specs import Lookout
+from farspan.specs import Lookout, Solution
 
 RISE = 0.1  # of the weakest component: a rise that a night should see, and search for
 _STEP_SHARE = 0.05  # of a job's spare exposure, for each step of a search. It has up to 15.
@@ -66,6 +67,7 @@ _CLIMBING = 1.08  # times its last value: a scout that another pass would improv
 _MERGE_SHARE = 0.25  # of the exposure that is left, for a merge of wide items, which has no cap
 _MOST_MERGE = 3  # times a look's exposure, for the same
 _SPLIT = 0.1  # of a trend's direction: the least that each part has, if a merge splits it
+_DEAF = 0.5  # of a direction: what a pass's noise may cost, for a search from random ones to count
 _BLURRED = 0.8  # of the weakest component: a blur that may hide a trend
 
 
@@ -91,15 +93,19 @@ class _Search(NamedTuple):
 class Watch:
     """One job's looks and searches.
 
-    `old` is what the last search left, and `kept` is what this job leaves.
+    `kept` is what the last search left, in this job or an earlier one.
     It searches only for a trend that may gain more than `worth`, as a share of the variance.
     """
 
     sight: Sight
     _exposure: float  # of the look that gave it
 
-    def __init__(self, strips: Strips, probes: Probes, old: Lookout | None, worth: float) -> None:
+    def __init__(
+        self, strips: Strips, probes: Probes, parent: Solution | None, worth: float
+    ) -> None:
         self._strips, self._probes, self._worth = strips, probes, worth
+        old = parent.lookout if parent else None
+        self._edge = _edge(parent) * strips.n * strips.scale**2 if parent else 0.0
         self.kept = old if old and lookout.is_comparable(strips, old) else None
         self._inherited_squares = old.squares if old else None
         self._long_squares: tuple[float, float] | None = None
@@ -120,6 +126,7 @@ class Watch:
         self._spare = max(self._spare, spare)
         if not close:
             await self._first_look(found, usual, step)
+            self._edge *= self.sight.growth
         if close or (usual < step and self._has_glimpsed(found)):
             await self._look(found, max(usual, step))
         sharper = 0 if first else self._exposure * self._room(found.frame).look_shortfall()
@@ -141,6 +148,46 @@ class Watch:
         rises = ranked([] if first else [a.most for a in self.sight.trends])
         self.hidden, self.kept = np.maximum(rises, self.sight.standing), self.kept or self.sight.now
         return found
+
+    def steady(self, deviations: Array) -> Array:
+        """The most that directions outside may have without any rise, which no look would show.
+
+        They matter once components have sunk under them, by more than those `deviations` explain.
+        """
+        strips = self._strips
+        most = self._edge - _SURE * deviations[strips.k - 1]
+        return np.full(min(strips.k, strips.job.columns - strips.m), most)
+
+    async def searched_afresh(self, found: Estimate, spare: float) -> Estimate:
+        """Takes in the strongest `steady` directions, by power iteration from random ones."""
+        strips, width = self._strips, min(MOST_TRENDS, self._strips.job.columns - self._strips.m)
+        start = strips.constant(partial(estimate.at_random, strips, width), width)
+        step = min(_STEP_SHARE * spare, _MOST_STEP)
+        for _ in range(_MOST_SEARCHES):
+            level = np.full(width, self._weakest(found))
+            if not step or strips.noise_cost(strips.usual_noise(width, step), level)[0] > _DEAF:
+                break
+            strips.source.begin("search")
+            w = start
+            for _ in range(_MOST_PASSES):
+                scouts, _mix = await estimate.framed(strips, w, level, found.frame)
+                w, values, noise = await _stepped(strips, scouts, found.frame, 0, step)
+            scouted = _Scouts(w, values.clip(found.frame.values.min()), noise)
+            found = await _merged(strips, found, [scouted], step, True)
+            # Any direction that the scouts have not found is weaker than the last of them.
+            taken = np.square(await found.frame.inner(strips, w)).sum(axis=0) > 0.5
+            self._edge = min(self._edge, float(values[~taken].max(initial=values[-1])))
+            self.kept = None
+            if self._edge <= self._weakest(found):
+                break
+        return found
+
+    def left(self, values: Array) -> Lookout | None:
+        """For the next night, by a job whose directions have those `values`."""
+        if not self.kept or self.kept.edge is not None:
+            return self.kept
+        edge = max(self._edge, float(values.min())) / (self._strips.n * self._strips.scale**2)
+        return structs.replace(self.kept, edge=edge)
 
     async def rivals(
         self, frame: Frame, spare: float, ceiling: float
@@ -185,9 +232,9 @@ class Watch:
         sought, notable = self.sight.trends, self._notable(found)
         wanted = max(((_CLEAR / each.rows) ** 2 for each in notable), default=0)
         exposure = float(np.clip(wanted, _FANS_STEPS * step, _MOST_FANS_STEPS * step))
-        fans = await _fans(strips, self._probes, self.sight, blurred, exposure)
+        fans, noise = await _fans(strips, self._probes, self.sight, blurred, exposure)
         # A weak trend may be the rest of a direction that is known, so its plain sum counts too.
-        plain = _Scouts(fans, np.full(fans.width, found.frame.values[-1]))
+        plain = _Scouts(fans, np.full(fans.width, found.frame.values[-1]), noise)
         scouts, strong = [plain] if self.kept and sought else [], []
         if blurred or any(each.most > found.frame.values[-1] for each in sought):
             hidden = _FEW * math.sqrt(_MOST_STEP / step)
@@ -313,6 +360,13 @@ class Watch:
         ]
 
 
+def _edge(parent: Solution) -> float:
+    """As in `Lookout`. A parent without that figure is taken to have had the best directions."""
+    if parent.lookout and parent.lookout.edge is not None:
+        return parent.lookout.edge
+    return min([*parent.explained_variance, *(parent.spare_variances or [])])
+
+
 async def has_sunk(strips: Strips, frame: Frame, found: Ritz, spare: float) -> bool:
     """Whether one of the frame's components was `found` weak only because of the cap.
 
@@ -333,6 +387,13 @@ class _Scouts(NamedTuple):
 
     w: Block
     values: Array
+    noise: Callable[[int], Array] | None = (
+        None  # the variance on a strip's values, before shrinking
+    )
+
+    def errors(self, strip: int, w: Array) -> Array:
+        """About the squared errors of a strip of `w`. A value under its noise may be all error."""
+        return np.minimum(np.square(w), self.noise(strip) if self.noise else 0)
 
 
 async def _unexplained(
@@ -369,11 +430,11 @@ async def _refined(
     for number in range(_MOST_PASSES):
         scouts, _ = await estimate.framed(strips, w, np.full(w.width, level), frame)
         earlier = values
-        w, values = await _stepped(
+        w, values, noise = await _stepped(
             strips, scouts, frame, fan, exposure * (_LAST_STEPS if last else 1)
         )
         if last:
-            return [_Scouts(w, values.clip(least))]
+            return [_Scouts(w, values.clip(least), noise)]
         hopes = values + (values - earlier).clip(0)
         if not (count := np.flatnonzero(hopes > least).max(initial=-1) + 1):
             break
@@ -384,8 +445,8 @@ async def _refined(
 
 async def _fans(
     strips: Strips, probes: Probes, sight: Sight, blurred: bool, exposure: float
-) -> Block:
-    """The sum of each trend's fans. If some items' masses have surely risen, that rise too."""
+) -> tuple[Block, Callable[[int], Array]]:
+    """The sum of each trend's fans, and any sure rise of the masses. Also `_Scouts.noise`."""
     mixes = [each.along for each in sight.trends]
     if blurred:
         mixes += list(sight.leads.T)
@@ -417,7 +478,7 @@ async def _fans(
     sums = await _shrunk(strips, sums, product.variances)
     product.rest.drop()
     count = min(width + (strips.items.surge > 0 and strips.job.layout.inherited > 0), room)
-    return mapped(count, starts, sums, blind)
+    return mapped(count, starts, sums, blind), lambda strip: product.variances(strip) / length**2
 
 
 async def _shrunk(strips: Strips, sums: Block, variances: Callable[[int], Array]) -> Block:
@@ -463,7 +524,7 @@ async def _cap(strips: Strips, scouts: Frame, fan: float, exposure: float) -> tu
 
 async def _stepped(
     strips: Strips, scouts: Frame, frame: Frame, fan: float, exposure: float
-) -> tuple[Block, Array]:
+) -> _Scouts:
     """The scouts after one more pass, and their sums of squares before it, the largest first."""
     width, (cap, kept) = len(scouts.values), await _cap(strips, scouts, fan, exposure)
     dose = Dose((1 - _CAPS) * exposure, exposure, width, cap=cap)
@@ -475,17 +536,20 @@ async def _stepped(
     values, turn = (a[..., ::-1] for a in np.linalg.eigh((inside + inside.T) * (unit / 2)))
     values = values.clip(scouts.values[0] * _LEAST_VALUE)
 
-    def stepped(strip: int, w: Array, residuals: Array) -> Array:
+    def lengths(strip: int) -> Array:
         """An item's own spread would only slow the step."""
         shift = np.minimum(strips.of(strips.spreads, strip)[:, None], values / 2)
-        return np.asarray(w + residuals * (unit / (values - shift)), np.float32)
+        return np.asarray(unit / (values - shift))
+
+    def stepped(strip: int, w: Array, residuals: Array) -> Array:
+        return np.asarray(w + residuals * lengths(strip), np.float32)
 
     residuals = mixed(blocks, np.vstack([-along, np.eye(width)]) @ turn)
     residuals = await _shrunk(strips, residuals, product.variances)
     w = strips.kept(mapped(width, stepped, mixed([scouts.w], turn), residuals))
     await strips.made(w)
     scouts.drop()
-    return w, values
+    return _Scouts(w, values, lambda strip: product.variances(strip) * np.square(lengths(strip)))
 
 
 def with_whole_trends(found: Ritz, m: int, count: int) -> tuple[Array, Array]:
@@ -517,7 +581,7 @@ async def _merged(
     """The best directions of both. The scouts have searched for so many `rising` trends."""
     m, a, values = strips.m, old.frame, np.concatenate([each.values for each in scouts])
     w = mixed([each.w for each in scouts], np.eye(len(values)))
-    b, _ = await estimate.framed(strips, w, values, a)
+    b, of_scouts = await estimate.framed(strips, w, values, a)
     mix = np.pad(a.mix, [(0, size) for size in b.mix.shape])
     mix[len(a.mix) :, m:] = b.mix
     both = Frame(a.strips + b.strips, a.scores + b.scores, mix, np.r_[a.values, b.values])
@@ -531,5 +595,16 @@ async def _merged(
     values = estimate.floored(strips, values, strips.k)
     order = estimate.beside_noise(mix[:m], a.values, values)
     order = np.vstack([order, np.pad(mix[m:], ((0, 0), (0, 1)))])
-    step = Step(strips.kept(mixed([old.table, b.w], order)), values, 0, 0)
+    weights = (np.square(of_scouts[m:] @ mix[m:]) * values).max(axis=1) / strips.n
+
+    def doubted(strip: int, table: Array, rated: Array, *lines: Array) -> Array:
+        """In an unrated item that may have no row, the scouts' errors must not pass for signal."""
+        errors = np.hstack([a.errors(strip, w) for a, w in zip(scouts, lines, strict=True)])
+        more = (errors * weights).sum(axis=1) * (strips.of(uncounted, strip) & (rated[:, 0] == 0))
+        return np.column_stack([table[:, :-1], table[:, -1] + more.astype(table.dtype)])
+
+    uncounted, table = strips.items.uncounted, mixed([old.table, b.w], order)
+    assert old.ratings
+    table = mapped(m + 1, doubted, table, old.ratings, *(each.w for each in scouts))
+    step = Step(strips.kept(table), values, 0, 0)
     return await estimate.settled(strips, step, True)

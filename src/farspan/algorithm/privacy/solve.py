@@ -23,10 +23,12 @@ async def solve(strips: Strips) -> Components:
     """Refuses the job if its forecast or its measured cost is over the limit, or if it decayed."""
     source, warm = strips.source, strips.job.layout.inherited > 0
     await strips.measure()
-    with strips.outlet.keeping(check.share(strips.outlet)):
+    with strips.outlet.keeping(check.share(strips)):
         course = Course(strips, await source.parent_solution() if warm else None)
         found, measured = await course.run()
-    hidden = await check.hidden(strips, course.probes, found.frame, course.outside.level)
+    hidden = await check.hidden(
+        strips, course.probes, found.frame, course.outside.level, measured.cost
+    )
     more = (1 - measured.cost) * _share(hidden.gain, found.frame.values[: strips.k])
     remedy = _remedy(strips, more > measured.cost)
     measured = measured._replace(cost=measured.cost + more)
@@ -85,7 +87,7 @@ async def _components(
         return whole
 
     def resolved(strip: int, own: Array) -> Array:
-        mass = strips.of(items.mass, strip) / (n * survey.row_bound)
+        mass = strips.of(items.tonight, strip) / (n * survey.row_bound)
         return np.array([np.count_nonzero(own), mass @ (own[:, 0] > 0)])
 
     along_parent = await _along_parent(course, found.frame) if job.has_parent else None
@@ -114,6 +116,7 @@ async def _components(
         epsilon=epsilon,
         delta=DELTA,
         mu_squared=outlet.mu_squared,
+        mass_noise=items.kept_noise / n,
     )
     return Components(
         mapped(k, lambda _, own: own[:, :k], w),
@@ -126,7 +129,7 @@ async def _components(
         along_parent=along_parent,
         spare_values=values[k:],
         privacy=privacy,
-        lookout=course.watch.kept,
+        lookout=course.watch.left(values),
         loud=strips.loud,
     )
 

@@ -14,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.algorithm.privacy import bounded
+from farspan.algorithm.privacy.estimate import FAINT
 from farspan.algorithm.privacy.gram import Ritz
 from farspan.algorithm.privacy.histograms import histograms
 from farspan.algorithm.privacy.passes import Frame
@@ -36,6 +37,9 @@ _PRECISION = 1e-3  # a variance's relative deviation, below which no spare expos
 _HEADROOM = 1.15  # a cap, over the largest size that shows
 _TAIL = 2  # rows' worth, which such a cap takes from a usual tail
 _UNSEEN = 10  # deviations of a bin: the rows that an octave may have, though it does not show
+_MOST_TAIL = (
+    0.5  # of what a night has measured: the most that it adds for a tail that it cannot see
+)
 _BLIND = 0.1  # of the rows. A histogram that may hide more can miss all that have a component.
 _UNDERCOUNT = 2  # the factor by which such a histogram can understate the rows' usual value
 _RAISE = 256  # the largest factor on caps that have cut a crowd
@@ -98,10 +102,12 @@ async def measured(
     least, is_blind = deviations / 2, False
     if strips.job.layout.inherited:
         parent = await strips.source.parent_solution()
-        if is_blind := made.hidden_rows > _BLIND * n:  # the frame's values are then noisy too
-            stated = np.array(parent.explained_variance) * strips.scale * strips.scale * n
-            ranks = np.argsort(np.argsort(-expected, kind="stable"))
-            expected = np.minimum(expected, stated.take(ranks, mode="clip"))
+        is_blind = made.hidden_rows > _BLIND * n
+        stated = np.array(parent.explained_variance) * strips.scale * strips.scale * n
+        most = stated.take(np.argsort(np.argsort(-expected, kind="stable")), mode="clip")
+        # The frame's values are noisy in a blind night, and a faint direction's is only a floor.
+        is_unfit = is_blind | (most < FAINT * stated.mean())
+        expected = np.where(is_unfit, np.minimum(expected, most), expected)
         trace = parent.total_variance * strips.scale * strips.scale * (n - 1)
         before = np.append(expected, trace + outside[-1])
         # Even a small share of so much noise would swamp what the parent knew.
@@ -403,7 +409,7 @@ def _blended(seen: Array, before: Array, deviations: Array, unseen: Array) -> Ar
 
     A night has lower caps than a first job, so a fall counts only beyond what may be `unseen`.
     """
-    excused = (before - seen).clip(0, unseen)
+    excused = (before - seen).clip(0, np.minimum(unseen, _MOST_TAIL * abs(seen)))
     moves, count = (seen + excused - before) / deviations, len(seen)
     if abs(moves.sum()) / math.sqrt(count) > _SURE:
         return seen
