@@ -131,6 +131,14 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Errors that were rated as signal](bug-errors-rated-as-signal.md)
 - [The byte estimate gave away an exact figure of a private site's rows](bug-byte-estimate-read-the-rows.md)
 - [A short window refunded days that a longer one still read](bug-short-window-refunded-days.md)
+- [Crawlers got one user's row published as a component](bug-crawlers-published-a-row.md)
+- [Private figures that were not those of tonight's rows](bug-figures-of-earlier-rows.md)
+- [Rows that the solver scaled down were not priced](bug-hidden-rows-were-not-priced.md)
+- [A night stated an epsilon in the millions](bug-night-s-epsilon-in-millions.md)
+- [Nights published items that no row had](bug-nights-published-unused-items.md)
+- [A plan spent more than a twentieth of the budget](bug-plan-overspent.md)
+- [Nights missed steady tastes that outlasted the leaders](bug-steady-tastes-were-not-priced.md)
+- [Checking a private result for what its solver cannot see](checking-the-result.md)
 
 </details>
 

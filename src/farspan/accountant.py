@@ -23,7 +23,7 @@ FIRST_BREADTH = 128
 
 # No data can raise these. journal/bug-crawlers-published-a-row.md has what lower ones cost.
 MOST_BREADTH = 4096  # a whole row's mu squared, over the exposure that is paid for it
-MINORITY_BREADTH = 256  # the same, of a pass, unless most rows are broader than that
+MINORITY_BREADTH = 256  # the same, of a pass, unless most rows have dozens of entries
 MOST_MU_SQUARED = 45  # of one sum that is not divided by item
 MOST_GRAM_MU_SQUARED = 20  # the same, of one whose eigenvectors may be published
 

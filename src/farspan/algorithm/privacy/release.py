@@ -48,7 +48,8 @@ _HALF_STEP_SITES = 3, 5, 6  # whose totals keep their stated variance to 2% at h
 _SLACK = 1 + 2.0**-16  # on every bound, for float64's rounding of lengths and of integer sums
 _TAILS = 8  # deviations of the total's noise that its bits must hold
 _COUNT_SHARE = 0.01  # of the usual mu squared, for the number of rows
-_COUNT_BREADTHS = 4  # at 1, nights on usual rows are slow to see that an item has left
+_MEDIANS = 8  # times the median row's breadth: the most that a usual tail of rows has
+_COUNT_BREADTHS = 2  # with less, nights on usual rows are slow to see that an item has left
 _ENTRIES_BITS = 7  # so that their number is right to 1%
 _FORECAST_SHARE = 0.158  # of a first job's usual exposure, and under a twentieth of the budget
 _ONE_EARLY = 2 / 3  # of what is left of that: the most for one release before the first forecast
@@ -118,7 +119,7 @@ class Outlet:
         if allowed.usual_mu_squared is not None and allowed.most_mu_squared is not None:
             self.most_breadth = allowed.usual_mu_squared / allowed.usual
             self.most = min(allowed.most, allowed.most_mu_squared / self.most_breadth)
-        self.breadth = min(FIRST_BREADTH, self.most_breadth)
+        self.breadth, self._ceiling = min(FIRST_BREADTH, self.most_breadth), float(MINORITY_BREADTH)
         self.planned = self.exposure = self.mu_squared = 0.0  # the last two are what was paid
         self.awaits_forecast, self._kept = not job.layout.inherited, 0.0
         self._for_forecast = _FORECAST_SHARE * self.usual
@@ -167,7 +168,7 @@ class Outlet:
     @property
     def count_breadth(self) -> float:
         """The `breadth` of the items' counts and sums, which scale no broad row down."""
-        return min(_COUNT_BREADTHS * self.breadth, MOST_BREADTH, self.most_breadth)
+        return min(_COUNT_BREADTHS * self._ceiling, MOST_BREADTH, self.most_breadth)
 
     @property
     def left_for_forecast(self) -> float:
@@ -197,9 +198,9 @@ class Outlet:
         (self.usual, self.most), self._kept = allowed, 0.0
 
     def widen(self, median: float, broad: float = 0) -> None:
-        """To the breadth of the `median` row, and a little way towards that of the `broad` ones."""
-        wanted = max(self.breadth, median, min(broad, MINORITY_BREADTH))
-        self.breadth = min(wanted, MOST_BREADTH, self.most_breadth)
+        """Towards the breadth of the `broad` rows, as far as that of the `median` row allows."""
+        self._ceiling = min(max(self._ceiling, _MEDIANS * median), MOST_BREADTH)
+        self.breadth = min(max(self.breadth, broad), self._ceiling, self.most_breadth)
 
     def follow(self, *labels: Label) -> None:
         """Later noise and masks also depend on these released values."""
