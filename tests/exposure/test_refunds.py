@@ -1,5 +1,8 @@
 """Two faults in one job refund nothing to a site that was a message ahead of the others."""
 
+import pytest
+
+from farspan.errors import NotReady
 from farspan.failpoints import Faults, arm
 from farspan.jobs.api import Resume
 from tests.exposure.test_unfinished import all_closed, resume
@@ -58,8 +61,9 @@ async def test_a_site_that_is_lost_with_the_home_gets_nothing_back(stage):
     await stage.lose("a")
     stage.wipe("b")
     await stage.start("b")
+    with pytest.raises(NotReady, match="be restored or resume first"):
+        await resume(stage, "b")
     await resume(stage, "a")
-    await eventually(lambda: stage.table("b").history.open_loss())
     await stage.operator["b"].resume(Resume(rows="lost", accept_lost_erasures=True))
     await all_closed(stage)
     assert stage.spent("b") >= 3 + first - 1e-9

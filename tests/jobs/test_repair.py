@@ -8,6 +8,7 @@ import pytest
 from farspan.errors import FarspanError, Refused, Unavailable
 from farspan.jobs import repair
 from farspan.jobs.api import JobRequest, Resume
+from farspan.jobs.site_routes import SiteRoutes
 from farspan.specs import ModelSpec
 from tests.jobs.stage import SITES, on_stage
 from tests.support.site import eventually
@@ -65,7 +66,8 @@ async def test_lost_blocks_come_back_though_no_leader_lasts(stage):
 
 @on_stage()
 async def test_a_site_that_lacks_the_parent_version_copies_it_first(stage, monkeypatch):
-    monkeypatch.setattr(repair, "copy_version", lambda *_: asyncio.sleep(0))  # as if no site had it
+    monkeypatch.setattr(repair, "copy_version", lambda *_: asyncio.Event().wait())
+    monkeypatch.setattr(SiteRoutes, "_uncopied", lambda _routes: "")  # so it resumes all the same
     await stage.submit()
     await stage.wait(at="c")
     await stage.cluster["c"].restart(*stage.cluster["c"].nodes, wipe=True)
