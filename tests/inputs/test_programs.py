@@ -57,6 +57,13 @@ def test_batches_and_loads_heed_each_other_s_dates(site):
     site.check([("ann", "c", 1)])
 
 
+def test_entries_that_were_added_today_do_not_stop_last_night_s_export(site):
+    site.declare()
+    site.client.put("d", "live", Batch(["bo"], [0, 1], [1], [1], "add"), as_of=ago(0))
+    site.load([("ann", "a", 1)], as_of=ago(1))
+    site.check([("ann", "a", 1), ("bo", "b", 1)])
+
+
 def test_a_staged_batch_may_be_repeated_but_not_changed(site):
     site.declare()
     load = site.client.begin_load("d", BEGIN)

@@ -110,7 +110,8 @@ class PutBatch(OneBatch):
         enter(ledger, [(add_file(state, self.saved.file), receipt)])
         if self.full_from:
             stop_full_loads(state, ledger, self.day)
-        if self.as_of and self.dated and receipt.rows:
+        # Entries that a program adds during the day must not stop the export of the night before.
+        if self.op == "replace" and self.as_of and self.dated and receipt.rows:
             exports.note(ledger, self.as_of)
         note_rows(state, ledger, entry, receipt, receipt.rows, self.members)
         return receipt
