@@ -6,8 +6,10 @@
 
 **Cause.** An empty row was given the value 1. The fraud score was taken over the version's items, but judged as if it were a mean over all of the row's items.
 
-**Fix.** An empty row's values are not measured. A row's length counts only the version's items.
+**Fix.** An empty row's values are not measured. The length by which the means are judged counts only the version's items.
 
-**Test.** The last two in `tests/scores/test_outliers.py`.
+**Test.** The last three in `tests/scores/test_outliers.py`.
 
-**Cost.** A crawler of only new items is found after the next version. Inflated values on new items are still found at once.
+**A regression.** At first "too many items" used that length too, and an independent review showed that a crawler of 3,000 new items was not listed. The two counts now have a column each.
+
+**Cost.** One more number for each row while it is scored.

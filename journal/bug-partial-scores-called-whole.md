@@ -18,7 +18,7 @@ rejected, since it leaves a window of one request.
 | DuckDB and `*.parquet` read a half-copied folder. | They pass over `INCOMPLETE`. | A second marker ends in `.parquet`. polars still refuses the folder's own name, for its JSON file, so the manual gives it the pattern. |
 | A folder of mode 700 became 755. | The draft took its place. | The draft gets its permissions before the first part. |
 | A run waited for an hour on a hung disk or a silent connection. | The pulse takes a 503 or a refusal for life. | After 20 s plus ten times the slowest answer, the next node is asked too. A stricter pulse would miss a silent connection to a healthy node. |
-| `--top 1000` took over four times the memory for parts. | The plan did not know `top`. | It does, and a node refuses parts that are far too large. |
+| `--top 1000` took over four times the memory for parts. | The plan did not know `top`. | It does. |
 | Over 2 GiB of picks' names crashed the client. | One Arrow array held them. | A part is written in row groups of 64 MiB of names. |
 | A store's outage, or a folder in use, gave exit code 2. A denied write gave 75. | The code followed the step, not the error. | It follows the error. `ingest` also gives 75 for a disk's EIO. |
 
@@ -27,3 +27,13 @@ rejected, since it leaves a window of one request.
 
 **Cost.** Many picks make more parts, each of which reads the loadings. A first part that takes over
 ten times as long as the plan may be computed more than once.
+
+**Two faults of this fix,** found by an independent review:
+
+- Clients up to 0.7.0 ask for a plan without `top`, so a node refused their parts for good. It now
+  scores such a part in pieces. The part's answer is still held whole, so those clients take more
+  memory than the present one. Planning for 1,000 picks unless told otherwise was rejected, since
+  a request leaves out a `top` of 0. The test is in `tests/scores/test_faults.py`.
+- The draft inherited its parent's default ACL, even if that had been removed from the folder of
+  scores. Its ACLs are now removed before the folder's are copied. The test is in
+  `tests/scores/test_folder.py`.

@@ -4,6 +4,7 @@ import subprocess
 import sys
 import threading
 
+import msgspec
 import pytest
 
 from farspan import Client, failpoints
@@ -12,6 +13,7 @@ from farspan.client.operator import OperatorClient
 from farspan.errors import Conflict, NotReady, Refused, Unavailable
 from farspan.failpoints import Faults, Trap
 from farspan.jobs.api import Resume
+from farspan.scores.api import PartRequest
 from tests.scores.support import check, keys, read, sites_in, users
 from tests.support.waiting import until
 
@@ -99,6 +101,19 @@ def test_and_a_request_that_a_live_node_never_answers(sites, model, tmp_path, mo
 def test_a_plan_has_room_for_its_picks(sites):
     few, many = (sites.scores._plan("m", None, False, top).parts for top in (0, 1000))
     assert many >= 8 * few
+
+
+def test_a_plan_that_was_made_without_top_gives_the_same_picks(sites):
+    """Clients up to 0.7.0 ask for such plans."""
+
+    def part(plan, number):
+        request = PartRequest(plan=plan, part=number, top=1000)
+        return msgspec.msgpack.decode(sites.scores._ask("m", plan.scope.version, "part", request))
+
+    coarse = sites.scores._plan("m", None, False)
+    fine = msgspec.structs.replace(coarse, parts=sites.scores._plan("m", None, False, 1000).parts)
+    pieces = [part(fine, number)[1:] for number in range(fine.parts // coarse.parts)]
+    assert part(coarse, 0)[1:] == [b"".join(arrays) for arrays in zip(*pieces, strict=True)]
 
 
 def test_a_run_resumes_after_its_whole_site_was_down(sites, model, tmp_path):

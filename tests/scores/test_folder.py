@@ -2,7 +2,8 @@
 
 import os
 import stat
-from itertools import count
+import struct
+from itertools import chain, count
 from types import SimpleNamespace
 
 import numpy as np
@@ -100,6 +101,27 @@ def test_new_scores_keep_the_folder_s_permissions(tmp_path):
     out.chmod(0o2710)
     write(out, 1)
     assert is_whole(out) and stat.S_IMODE(out.stat().st_mode) == 0o2710
+
+
+@pytest.mark.parametrize("removed", [False, True])
+def test_new_scores_have_the_folder_s_acls_and_not_its_parent_s(tmp_path, removed):
+    def acls(path):
+        return {name: os.getxattr(path, name) for name in os.listxattr(path) if "acl" in name}
+
+    owner, user, group, mask, others = 1, 2, 4, 16, 32
+    rules = (owner, 7, -1), (user, 5, os.getuid()), (group, 5, -1), (mask, 5, -1), (others, 0, -1)
+    default = struct.pack("<I" + "HHi" * len(rules), 2, *chain(*rules))
+    try:
+        os.setxattr(tmp_path, "system.posix_acl_default", default)
+    except OSError as error:
+        pytest.skip(f"this file system takes no ACLs: {error}")
+    (out := tmp_path / "out").mkdir()
+    for name in acls(out) if removed else ():
+        os.removexattr(out, name)
+    before = acls(out)
+    write(out, 1)
+    assert is_whole(out) and acls(out) == before
+    assert all(bool(acls(path)) != removed for path in out.iterdir())
 
 
 @pytest.mark.parametrize(("status", "error"), [(503, Unavailable), (403, BadInput)])

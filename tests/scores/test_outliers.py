@@ -76,21 +76,22 @@ def test_an_admin_quarantines_the_listed_rows_and_the_next_job_lacks_them(sites)
 
 
 def test_rows_that_are_all_alike_or_empty_are_no_outliers():
-    signals = np.tile([np.log(5), 0, 3, 0.5], (500, 1))
-    signals[:50] = 0, 0, np.nan, 0.5
+    signals = np.tile([np.log(5), 0, 3, 0.5, np.log(5)], (500, 1))
+    signals[:50] = 0, 0, np.nan, 0.5, 0
     for sample in signals, signals[:1], signals[:0]:
         assert np.isfinite(anomaly.anomalies(signals, anomaly.norms_of(sample))).all()
     assert anomaly.anomalies(signals, anomaly.norms_of(signals)).max() == 0
 
 
 def test_where_most_users_have_one_item_an_unresolved_one_makes_no_outlier():
-    signals = np.tile([0, 0, 3, 0.5], (1000, 1))
+    signals = np.tile([0, 0, 3, 0.5, 0], (1000, 1))
     signals[::25, anomaly.FRAUD] = 1.5
     assert anomaly.anomalies(signals, anomaly.norms_of(signals)).max() < 3
 
 
 def test_a_wave_of_bots_does_not_become_the_norm():
     signals = np.random.default_rng(0).normal([3, 0.5, 5, 0.6], [0.6, 0.3, 0.3, 0.1], (4000, 4))
+    signals = np.column_stack([signals, signals[:, anomaly.ITEMS]])
     signals[:600, anomaly.VALUES] = np.log(2000)
     found = anomaly.anomalies(signals, anomaly.norms_of(signals))
     assert found[:600].min() > max(found[600:].max(), 3)
@@ -112,3 +113,13 @@ def test_items_that_are_newer_than_the_version_make_no_row_more_unusual(sites):
     sites.put("trend", ["plain", "fan"], sp.csr_array(rows))
     found = {o.key: o.anomaly for o in sites.scores.outliers("trend", above=-9, limit=10_000)}
     assert found["fan"] == found["plain"]
+
+
+def test_a_crawler_of_items_that_are_newer_than_the_version_is_listed(sites):
+    sites.fill("fresh", HONEST["tastes"])
+    sites.fit("fresh")
+    sites.here.rows.widen("fresh", 7000)
+    sites.put("fresh", ["crawler"], sp.csr_array(1.0 * (np.arange(7000)[None] >= 2000)))
+    worst = sites.scores.outliers("fresh", above=-9)[0]
+    assert worst.key == "crawler" and worst.anomaly > 3
+    assert worst.reason.startswith("too many items: 5,000")

@@ -5,12 +5,14 @@ the draft is then renamed. A store moves one object at a time, so meanwhile the 
 that no Parquet reader accepts. A store has no locks either: see `ScoreFolder._copy_in`.
 """
 
+import errno
 import hashlib
 import os
 import re
 import secrets
 import shutil
 import stat
+import sys
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
@@ -268,6 +270,7 @@ class ScoreFolder:
             os.chown(draft, status.st_uid, -1)
         if os.stat(draft).st_gid != status.st_gid:  # another group gets only what everybody gets
             mode = mode & ~stat.S_IRWXG | (mode & stat.S_IRWXO) << 3
+        _drop_acls(draft)
         shutil.copystat(folder, draft)
         os.chmod(draft, mode)
 
@@ -278,3 +281,14 @@ class ScoreFolder:
         except OSError as error:
             kind = BadInput if is_denial(error) else Unavailable
             raise kind(f"cannot write to {self._folder}: {error}") from error
+
+
+def _drop_acls(folder: PurePosixPath) -> None:
+    """A new folder inherits its parent's default ACL, and `shutil.copystat` removes none."""
+    if sys.platform == "linux":
+        for name in "system.posix_acl_access", "system.posix_acl_default":
+            try:
+                os.removexattr(folder, name)
+            except OSError as error:
+                if error.errno not in (errno.ENODATA, errno.ENOTSUP):
+                    raise

@@ -33,23 +33,26 @@ SIGNALS = (
     Signal(0.05, 0.5, True, "rare items: {ratio:,.1f} times as rare as usual"),
     Signal(0.01, 0, True, "unrelated items: fraud score {raw:.2f}, where {median:.2f} is usual"),
 )
-ITEMS, VALUES, RARITY, FRAUD = range(len(SIGNALS))
-"""The columns of a matrix of signals. All but the last are logarithms. NaN is not measured."""
+ITEMS, VALUES, RARITY, FRAUD, LENGTH = COLUMNS = range(len(SIGNALS) + 1)
+"""The columns of a matrix of signals. All but FRAUD are logarithms. NaN is not measured.
+
+LENGTH is no signal. It counts the items that the version has, over which the means are taken.
+"""
 
 
 def norms_of(signals: Doubles) -> tuple[Norm, ...]:
     """By quantiles, which bots hardly move."""
     signals = signals[np.isfinite(signals).all(axis=1)]
     if not len(signals):
-        signals = np.zeros((1, len(SIGNALS)))
-    by_length = signals[np.argsort(signals[:, ITEMS], kind="stable")]
+        signals = np.zeros((1, len(COLUMNS)))
+    by_length = signals[np.argsort(signals[:, LENGTH], kind="stable")]
     count = max(1, min(_LENGTH_GROUPS, len(signals) // _LEAST_GROUP_ROWS))
     norms = []
     for column, signal in enumerate(SIGNALS):
         groups = np.array_split(by_length, count if signal.by_length else 1)
         medians, spreads = np.array([_median_and_spread(g[:, column]) for g in groups]).T
         spreads = spreads.clip(min=signal.least_spread)
-        lengths = [float(np.median(group[:, ITEMS])) for group in groups]
+        lengths = [float(np.median(group[:, LENGTH])) for group in groups]
         norms.append(Norm(log_lengths=lengths, medians=medians.tolist(), spreads=spreads.tolist()))
     return tuple(norms)
 
@@ -84,7 +87,7 @@ def _median_and_spread(values: Doubles) -> tuple[float, float]:
 
 def _deviations(signals: Doubles, norms: tuple[Norm, ...]) -> tuple[Doubles, Doubles]:
     """How far each signal is above its median, and those medians."""
-    lengths = signals[:, ITEMS]
+    signals, lengths = signals[:, :LENGTH], signals[:, LENGTH]
     medians = np.column_stack([np.interp(lengths, n.log_lengths, n.medians) for n in norms])
     spreads = np.column_stack([np.interp(lengths, n.log_lengths, n.spreads) for n in norms])
     means = np.array([signal.by_length for signal in SIGNALS])

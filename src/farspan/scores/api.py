@@ -135,6 +135,13 @@ class Part(NamedTuple):
     anomaly: Floats  # (rows,)
     picks: NDArray[np.int32]  # (rows, top) columns, best first, filled up with NO_PICK
 
+    @staticmethod
+    def joined(pieces: "list[Part]") -> "Part":
+        if len(pieces) == 1:
+            return pieces[0]
+        keys, *arrays = zip(*pieces, strict=True)
+        return Part(Texts.join(keys), *map(np.concatenate, arrays))
+
     def encode(self) -> bytes:
         """A msgpack list of little-endian arrays, in the order of the fields."""
         arrays = self.keys.offsets, self.keys.data, self.scores, self.anomaly, self.picks

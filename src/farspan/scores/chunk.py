@@ -82,11 +82,12 @@ class Signalling:
 
     def __init__(self, items: Items, raw: Csr) -> None:
         self._items, lengths = items, np.maximum(np.diff(raw.indptr), 1)
-        self._signals = signals = np.empty((len(lengths), len(anomaly.SIGNALS)))
+        self._signals = signals = np.empty((len(lengths), len(anomaly.COLUMNS)))
         squares = squared_lengths(raw.indptr, raw.values) / lengths
+        signals[:, anomaly.ITEMS] = np.log(lengths)
         signals[:, anomaly.VALUES] = np.log(np.where(squares > 0, squares, np.nan)) / 2
         raw = raw.within(items.width)  # the means are judged by the number of their terms
-        signals[:, anomaly.ITEMS] = np.log(np.maximum(np.diff(raw.indptr), 1))
+        signals[:, anomaly.LENGTH] = np.log(np.maximum(np.diff(raw.indptr), 1))
         sample = raw.sample()
         self._given = np.diff(sample.indptr)
         rarity = sample.sums(items.facts.rarity[sample.indices]) / np.maximum(self._given, 1)

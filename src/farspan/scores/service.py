@@ -99,18 +99,26 @@ class ScoreService:
 
     async def _part(self, request: web.Request) -> web.StreamResponse:
         asked, held = await read_json(request, PartRequest), await self._open(request)
-        plan = asked.plan
         async with self._parts:
             failpoint("scores.before_part")
-            keys, scorer = await self._scorer(held, plan.scope, asked.part, plan.parts, asked.top)
-            scores, signals, picks = await scorer.everything(asked.top)
-
-            def encode() -> bytes:
-                return Part(keys, scores, anomaly.anomalies(signals, plan.norms), picks).encode()
-
-            body = await self._host.compute(encode)
+            body = await self._host.compute((await self._scored(held, asked)).encode)
             failpoint("scores.after_part")
             return await send(request, body, {"Content-Type": BINARY})
+
+    async def _scored(self, held: Held, asked: PartRequest) -> Part:
+        """In pieces, if the plan was made without room for the picks."""
+        plan, k = asked.plan, held.manifest.solution.k
+        size = self._rows.size_bound(self._cut_that_fits(held, plan.scope, plan.parts))
+        count = max(1, self._parts_for(*size, k, asked.top) // plan.parts)
+
+        async def piece(number: int) -> Part:
+            keys, scorer = await self._scorer(held, plan.scope, number, plan.parts * count)
+            scores, signals, picks = await scorer.everything(asked.top)
+            anomalies = await self._host.compute(anomaly.anomalies, signals, plan.norms)
+            return Part(keys, scores, anomalies, picks)
+
+        pieces = [await piece(asked.part * count + each) for each in range(count)]
+        return await self._host.compute(Part.joined, pieces)
 
     async def _outliers(self, request: web.Request) -> web.Response:
         asked, held = await read_json(request, OutliersRequest), await self._open(request)
@@ -233,19 +241,23 @@ class ScoreService:
         raise _gone(manifest, cause)
 
     async def _scorer(
-        self, held: Held, scope: Scope, part: int, parts: int, top: int = 0
+        self, held: Held, scope: Scope, part: int, parts: int
     ) -> tuple[Texts, Scorer]:
-        (items, rows), host = await self._read(held, scope, part, parts, top), self._host
+        (items, rows), host = await self._read(held, scope, part, parts), self._host
         return rows.keys, Scorer(items, rows.shard, host.compute, host.config.threads)
 
-    async def _read(
-        self, held: Held, scope: Scope, part: int, parts: int, top: int = 0
-    ) -> tuple[Items, KeyedRows]:
+    def _cut_that_fits(self, held: Held, scope: Scope, parts: int) -> Cut:
         cut = self._cut(held.manifest, scope)
-        if parts < self._parts_for(*self._rows.size_bound(cut), held.manifest.solution.k, top) // 8:
+        if parts < self._parts_for(*self._rows.size_bound(cut), held.manifest.solution.k) // 8:
             raise BadInput(
                 f"{parts} parts are too large for this node's memory; ask for a new plan"
             )
+        return cut
+
+    async def _read(
+        self, held: Held, scope: Scope, part: int, parts: int
+    ) -> tuple[Items, KeyedRows]:
+        cut = self._cut_that_fits(held, scope, parts)
         try:
             return await both(self.cache.get(held), self._keyed.shard(cut, part, parts))
         except Refused:
@@ -254,7 +266,7 @@ class ScoreService:
 
     async def _norms(self, held: Held, scope: Scope, parts: int) -> tuple[Norm, ...]:
         """A bound counts a row once for each of its days, so one part may have too few."""
-        signals = np.empty((0, len(anomaly.SIGNALS)))
+        signals = np.empty((0, len(anomaly.COLUMNS)))
         for part in range(min(parts, _MOST_SAMPLED_PARTS)):
             async with self._parts:
                 _, scorer = await self._scorer(held, scope, part, parts)
