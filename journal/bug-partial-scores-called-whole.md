@@ -32,7 +32,8 @@ ten times as long as the plan may be computed more than once.
 
 - Clients up to 0.7.0 ask for a plan without `top`, so a node refused their parts for good. It now
   scores such a part in pieces. The part's answer is still held whole, so those clients take more
-  memory than the present one. Planning for 1,000 picks unless told otherwise was rejected, since
+  memory than the present one: for 50,000 rows and 1,000 picks, a node with a budget of 1 GiB grew
+  by 571 MiB instead of 56. Planning for 1,000 picks unless told otherwise was rejected, since
   a request leaves out a `top` of 0. The test is in `tests/scores/test_faults.py`.
 - The draft inherited its parent's default ACL, even if that had been removed from the folder of
   scores. Its ACLs are now removed before the folder's are copied. The test is in

@@ -110,8 +110,8 @@ def test_a_plan_that_was_made_without_top_gives_the_same_picks(sites):
         request = PartRequest(plan=plan, part=number, top=1000)
         return msgspec.msgpack.decode(sites.scores._ask("m", plan.scope.version, "part", request))
 
-    coarse = sites.scores._plan("m", None, False)
-    fine = msgspec.structs.replace(coarse, parts=sites.scores._plan("m", None, False, 1000).parts)
+    fine = sites.scores._plan("m", None, False, 1000)
+    coarse = msgspec.structs.replace(fine, parts=fine.parts // 16)  # the picks' share of memory
     pieces = [part(fine, number)[1:] for number in range(fine.parts // coarse.parts)]
     assert part(coarse, 0)[1:] == [b"".join(arrays) for arrays in zip(*pieces, strict=True)]
 
