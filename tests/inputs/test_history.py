@@ -1,6 +1,7 @@
 """A history is split by a column of times into days, which commit together."""
 
 from datetime import UTC, date, datetime, timedelta, timezone
+from types import SimpleNamespace
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -267,3 +268,21 @@ def test_finishing_such_a_history_is_no_correction_of_its_other_days(site):
     lines = history([("u", "a", 1, ago(1)), ("u", "b", 1, TODAY)])
     load(site, lines, load_id="h", seal="h", full=True, correct=True)
     site.check([("u", "a", 1), ("u", "b", 1)])
+
+
+def test_a_day_that_leaves_the_window_while_it_is_read_is_left_out(site, monkeypatch):
+    def set_day(day):
+        clock = SimpleNamespace(now=lambda zone: datetime.fromordinal(day.toordinal()))
+        monkeypatch.setattr("farspan.client.history.datetime", clock)
+
+    def across_midnight(lines):
+        set_day(ago(1))
+        night = {"load_id": "h", "correct": True}
+        return load(site, history(lines), on_progress=lambda *_: set_day(TODAY), **night)
+
+    site.declare(TODAY)
+    old = [("u", "a", 1, ago(6)), ("v", "a", 1, ago(6))]
+    assert across_midnight([*old, ("u", "b", 1, ago(1))]).expired_lines == 2
+    with pytest.raises(BadInput, match="every line is of a day before"):
+        across_midnight(old)
+    site.check([("u", "b", 1)])

@@ -112,7 +112,9 @@ def test_a_date_may_be_spelled_in_many_ways(name):
     assert nights.export_day(name) == date(2026, 1, 5)
 
 
-@pytest.mark.parametrize("name", ["05-01-2026", "05012026", "5.1.26", "260105", "05Jan26"])
+@pytest.mark.parametrize(
+    "name", ["05-01-2026", "05012026", "5.1.26", "260105", "05Jan26", "01-05", "31.1"]
+)
 def test_a_date_that_cannot_be_ordered_is_refused(name):
     with pytest.raises(BadInput, match="--any-day"):
         nights.export_day(name)

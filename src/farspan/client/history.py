@@ -85,8 +85,6 @@ def ingest_history(
         on_reading(reading)
     client, columns = loading.columns_for(connection, found, sources, options, run)
     days, expired = _split(sources, columns, first, today, partial(on_progress, "reading"))
-    if expired and not days:
-        raise BadInput(f"every line is of a day before {first}, where dataset {dataset} begins")
     if run.correct and (doubt := loading.missing_rows(sources)):
         raise doubt
 
@@ -102,6 +100,10 @@ def ingest_history(
         content, checksum, bounds = staged.content, staged.checksum, staged.bounds
         declared_days.append(DayLines(day=day, content=content, checksum=checksum, bounds=bounds))
         skipped[day], width = Skipped.of(staged), max(width, staged.width)
+    first += max(datetime.now(UTC).date() - today, timedelta(0))  # midnight may have passed
+    expired += sum(len(lines) for day in sorted(days) if day < first for lines in days.pop(day))
+    if expired and not days:
+        raise BadInput(f"every line is of a day before {first}, where dataset {dataset} begins")
     assert run.op != "erase"
     request = HistoryRequest(
         op=run.op,
@@ -113,7 +115,7 @@ def ingest_history(
         replay=run.replay,
         index_base=lines_of(None).index_base,
         seen_index=max((load.index for load in earlier), default=0) if run.correct else None,
-        days=declared_days,
+        days=[each for each in declared_days if each.day in days],
         first_day=first,
     )
     if width > columns.count:  # new items stay for good
