@@ -62,7 +62,10 @@ def reruns_are_right(facts: Facts) -> Findings:
             yield f"a night that was {night.kind} did not run: {night.message}"
             continue
         if night.kind == "again" and before and before.job in facts.night_manifests:
-            if night.job != before.job and not facts.disturbed(before.end_s, night.start_s):
+            both = filter(None, map(facts.night_manifests.get, (before.job, night.job)))
+            windows = {cut.first_day for manifest in both for cut in manifest.cuts.values()}
+            changed = len(windows) > 1 or facts.disturbed(before.end_s, night.start_s)
+            if night.job != before.job and not changed:
                 yield f"{before.job} ran again as {night.job}, though nothing had changed"
         elif before and night.job == before.job:
             yield f"a night that was {night.kind} found the old job {night.job}"

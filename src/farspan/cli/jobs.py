@@ -216,7 +216,8 @@ def _microseconds(text: str) -> int:
 
 
 def describe_state(status: JobStatus) -> str:
-    return _describe_stage(status) + ", held back" * bool(status.held_back)
+    fate = ", held back" if status.held_back else ", rolled back" * status.rolled_back
+    return _describe_stage(status) + fate
 
 
 def _describe_stage(status: JobStatus) -> str:
@@ -249,6 +250,8 @@ def headline(status: JobStatus) -> str:
             text += f" in {status.seconds:.1f} s, sending {describe_bytes(status.wan_bytes)}"
         if status.held_back:
             text += f"; it is held back: {'; '.join(status.held_back)}"
+        elif status.rolled_back:
+            text += "; an admin has since rolled it back"
     return printable(text)
 
 

@@ -125,6 +125,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     reason: str | None  # why it was refused, was cancelled or failed
     held_back: list[str] = []  # why a committed version did not become the latest here
     superseded_by: int | None = None  # if it is held back, any later version that readers get
+    rolled_back: bool = False  # an admin has since chosen an earlier version
     forecast: Forecast | None = None  # if the request asked for one
     submitted_us: int
     deadline_us: int

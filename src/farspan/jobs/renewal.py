@@ -5,6 +5,7 @@ An id is never used twice, since ledgers and accounts go by it. So ID is followe
 
 import itertools
 from collections.abc import Iterator
+from datetime import date
 
 import msgspec
 
@@ -15,6 +16,8 @@ from farspan.jobs.api import JobRequest
 from farspan.jobs.protocol import Count
 from farspan.jobs.site import CALL_TIMEOUT_S, SiteServices
 from farspan.jobs.state import Job, Jobs
+from farspan.rows.expiry import has_left
+from farspan.rows.state import Ledger
 from farspan.specs import Name
 from farspan.transport.api import Method
 from farspan.versions.gate import past_limits
@@ -130,10 +133,20 @@ class Renewal:
             known = {loss.found_us for loss in job.outcome.losses}
             lost = any(loss.found_us not in known for loss in site.state.history.losses)
             cut = job.outcome.cuts.get(site.name)
+            if ledger and cut and cut.first_day and await self._has_aged(ledger, cut.first_day):
+                return True
             return lost or cut is None or await site.rows.differs_from(cut)
         if cut := site.rows.store.state.pins.get(name):
             return await site.rows.differs_from(cut)
         return self._changed_before_cut(job)
+
+    async def _has_aged(self, ledger: Ledger, first_day: date) -> bool:
+        """Whether rows have left a window. All sites must say so, as one's clocks may be ahead."""
+        clock = self._site.host.clock
+        await clock.refresh()
+        if not has_left(ledger, first_day, clock.now_us()):
+            return False
+        return has_left(ledger, first_day, (await clock.ask_other_sites()).needed_from_us)
 
     def _changed_before_cut(self, job: Job) -> bool:
         """A cut that is made late still has the cutoff of the submission, or of the seal."""

@@ -38,6 +38,7 @@ def status_of(
         reason=DELETED if state == "deleted" else job.outcome.reason if job.outcome else None,
         held_back=held_back,
         superseded_by=latest if latest and latest > version else None,
+        rolled_back=state == "committed" and site.versions.rolled_back(model, version),
         forecast=job.outcome.forecast if job.outcome else None,
         submitted_us=job.submitted_us,
         deadline_us=job.deadline_us,

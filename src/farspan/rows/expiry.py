@@ -27,6 +27,12 @@ def last_expired(state: State, ledger: Ledger, now_us: int) -> date | None:
     return max((day for day in ledger.days() if day and day < first_day), default=None)
 
 
+def has_left(ledger: Ledger, first_day: date, now_us: int) -> bool:
+    """Whether a day with rows, from `first_day` on, is before the window of that time."""
+    start = ledger.first_day(day_of(now_us)) or first_day
+    return any(day and first_day <= day < start for day in (*ledger.days(), ledger.expired))
+
+
 def passed_by_loads_us(ledger: Ledger) -> int:
     """A time at which just the days expire that a window's worth of newer ones have followed.
 

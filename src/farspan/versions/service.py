@@ -159,6 +159,11 @@ class VersionService:
         history = self._table.state.models.get(model)
         return history.unserved(number) if history else []
 
+    def rolled_back(self, model: str, number: int) -> bool:
+        """Whether an admin has rejected the version, for all sites or for this one."""
+        history = self._table.state.models.get(model)
+        return bool(history and number != history.latest and history.words().get(number) is False)
+
     def check_parent(self, model: str, number: int) -> None:
         """Raise unless a job may start from a published version."""
         if reasons := self._table.state.models[model].held_back(number):
