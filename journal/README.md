@@ -426,5 +426,9 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Two hundred clicks were stored as -56](bug-small-integers-wrapped.md)
 - [A retried stream committed no rows and sealed the night](bug-spent-stream-sealed-the-night.md)
 - [Other rows for a staged batch were acknowledged and dropped](bug-staged-batch-dropped-other-rows.md)
+- [A history that was read across midnight was refused](bug-history-across-midnight.md)
+- [A late night named `01-05` replaced a later one](bug-nights-without-a-year.md)
+- [`--renew` kept a job whose window had moved](bug-renewal-ignored-the-window.md)
+- [A rerun did not say that its version was rolled back](bug-rolled-back-job-said-committed.md)
 
 </details>

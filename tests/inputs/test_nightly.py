@@ -9,7 +9,7 @@ import pyarrow.fs
 import pytest
 
 from farspan.cli.nightly import _load_night
-from farspan.errors import BadInput, Conflict
+from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.inputs import files, nights
 from tests.inputs.site import TODAY, write_csv
 
@@ -93,7 +93,8 @@ def test_a_read_error_seals_nothing(site, tmp_path, monkeypatch):
 
     site.declare()
     lay_out(tmp_path, "monday/a.csv")
-    with monkeypatch.context() as patch, pytest.raises(BadInput, match="Input/output error"):
+    monkeypatch.setattr("farspan.cli.nightly.PAUSES_S", (0, 0))
+    with monkeypatch.context() as patch, pytest.raises(Unavailable, match="Input/output error"):
         for name in "stat", "lstat", "listdir":
             patch.setattr(os, name, failing(getattr(os, name)))
         run_night(site, tmp_path, "monday")
