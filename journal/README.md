@@ -430,5 +430,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A late night named `01-05` replaced a later one](bug-nights-without-a-year.md)
 - [`--renew` kept a job whose window had moved](bug-renewal-ignored-the-window.md)
 - [A rerun did not say that its version was rolled back](bug-rolled-back-job-said-committed.md)
+- [A dated correction without its prefix replaced another matrix's rows](bug-dated-correction-without-its-prefix.md)
+- [Sites that resumed one after the other were told to try again](bug-sites-resumed-in-turn.md)
 
 </details>

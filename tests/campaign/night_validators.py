@@ -64,7 +64,9 @@ def reruns_are_right(facts: Facts) -> Findings:
         if night.kind == "again" and before and before.job in facts.night_manifests:
             both = filter(None, map(facts.night_manifests.get, (before.job, night.job)))
             windows = {cut.first_day for manifest in both for cut in manifest.cuts.values()}
-            changed = len(windows) > 1 or facts.disturbed(before.end_s, night.start_s)
+            days = {put.day for put in facts.record.of(DayPut) if not put.error}
+            left = any(min(windows) <= day < max(windows) for day in days)
+            changed = left or facts.disturbed(before.end_s, night.start_s)
             if night.job != before.job and not changed:
                 yield f"{before.job} ran again as {night.job}, though nothing had changed"
         elif before and night.job == before.job:

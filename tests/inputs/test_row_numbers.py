@@ -78,3 +78,12 @@ def test_an_export_of_a_later_date_has_the_same_users(site):
             load(site, 3, 2, **options)
     load(site, 3, 2, as_of=TODAY)
     site.check(lines(3, 2))
+
+
+def test_a_correction_that_forgets_its_prefix_is_no_later_export_of_other_users(site):
+    site.declare()
+    load(site, 4, 1, as_of=YESTERDAY)
+    load(site, 3, 2, load_id="south", key_prefix="south-", as_of=TODAY)
+    with pytest.raises(Conflict, match="--same-users"):
+        load(site, 3, 3, load_id="south", correct=True, as_of=TODAY)
+    site.check(lines(4, 1) + lines(3, 2, "south-"))

@@ -104,3 +104,18 @@ def test_telling_drops_no_note_and_moves_only_those_that_are_out_of_order():
     kept = [b"old", b"lost", b"new"]
     assert woven(kept, b"", [b"old", b"new"]) == kept
     assert woven(kept, b"old", [b"repeat", b"new"]) == [b"old", b"lost", b"repeat", b"new"]
+
+
+def test_a_witness_that_was_away_takes_no_step_off_the_list():
+    site, keys = Site(), KEYS[:1]
+    steps = ("e1", keys, None), ("r", keys, DAYS[0]), ("e2", keys, None)
+    for step in steps:
+        site.send(*step)
+    notes, site.bars = notes_of(site.bars), []
+    site.recall("away", notes[:2])
+    site.recall("witness", notes)
+    for step in steps[:2]:
+        site.send(*step)
+    assert site.replay().due() == notes[2:]
+    site.send(*steps[2])
+    assert not site.replay().due()

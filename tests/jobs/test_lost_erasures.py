@@ -8,7 +8,9 @@ import pytest
 from farspan.errors import Conflict
 from farspan.jobs import erasure_memory, erasure_table, node_keys
 from farspan.jobs.api import Resume
+from farspan.jobs.commands import Ask
 from farspan.jobs.erasure_order import SEALED_BYTES
+from farspan.jobs.site_routes import SiteRoutes
 from tests.jobs.stage import on_stage
 from tests.support.site import eventually
 
@@ -229,3 +231,27 @@ def test_the_entries_of_release_0_7_still_replace_the_notes():
     for notes in [b"old"], [b"new"]:
         erasure_table.apply(memory, erasure_table._Hear("b", ("d/1", b"", notes)), None)
     assert memory.heard == {"b": {"d/1": [b"new"]}}
+
+
+@pytest.fixture
+def news_during_resume(monkeypatch):
+    step, news = SiteRoutes._expired_early, [Ask(["a"])]
+
+    async def interrupted(self, resume):
+        while news:
+            await self._site.propose(news.pop())
+        return await step(self, resume)
+
+    monkeypatch.setattr(SiteRoutes, "_expired_early", interrupted)
+
+
+@on_stage()
+async def test_a_site_that_must_ask_again_as_it_resumes_still_resumes(stage, news_during_resume):
+    await stage.back_up("b")
+    await stage.put("b", "lost")
+    await stage.rows["b"].erase("d", ["u"], batch_id="request")
+    await told(stage, 1)
+    await lose(stage)
+    await stage.rows["b"].erase("d", ["u"], batch_id="request")
+    losses = await resume(stage, "lost")
+    assert losses and all(loss.settlement for loss in losses)

@@ -4,6 +4,8 @@ A test may fail only by the error that its mark names. Any other is another faul
 """
 
 from contextlib import suppress
+from datetime import datetime, time
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -12,7 +14,7 @@ from farspan.client.loading import ingest
 from farspan.errors import BadInput, Conflict
 from farspan.inputs.staging import Staged
 from tests.inputs.conftest import services, site  # noqa: F401
-from tests.inputs.site import LINES, TODAY, USERS, YESTERDAY, Died, table
+from tests.inputs.site import LINES, TODAY, USERS, YESTERDAY, Died, ago, table
 from tests.inputs.test_history import history, load
 from tests.inputs.test_nightly import run_night
 from tests.rows.support import hash_of
@@ -121,3 +123,16 @@ def test_a_late_night_does_not_replace_a_later_one_whatever_its_name(site, tmp_p
     with pytest.raises((BadInput, Conflict), match="replace newer rows"):
         for day in 6, 5:
             run_night(site, tmp_path, name.format(day), [("ann", "a", day)])
+
+
+@known("its oldest day leaves the window just before the load begins")
+def test_a_history_that_begins_at_midnight_is_loaded(site, monkeypatch):
+    evening = SimpleNamespace(now=lambda zone: datetime.combine(YESTERDAY, time(23, 59), zone))
+    monkeypatch.setattr("farspan.client.history.datetime", evening)
+    site.declare(TODAY)
+    try:
+        load(site, history([("u", "a", 1, ago(6)), ("u", "b", 1, YESTERDAY)]))
+    except BadInput as error:
+        assert "no job would see it" in str(error)
+        pytest.fail(str(error))
+    site.check([("u", "b", 1)])

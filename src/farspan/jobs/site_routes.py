@@ -104,9 +104,22 @@ class SiteRoutes:
         return json_response(self.losses())
 
     async def _resume(self, request: web.Request) -> web.Response:
+        """News of another site's past, such as its resuming, makes this one catch up again."""
         site, resume = self._site, await read_json(request, Resume)
         await site.host.log.sync()
         await site.host.log.until(lambda: site.state.recovery.in_force)
+        while True:
+            askings = site.state.askings
+            try:
+                await self._settle(resume, who(request))
+                return json_response(site.state.history.losses)
+            except NotReady:
+                await site.host.log.sync()
+                if site.state.askings == askings:
+                    raise
+
+    async def _settle(self, resume: Resume, admin: str) -> None:
+        site = self._site
         caught_up = site.host.log.until(lambda: not (site.state.unasked or self._uncopied()))
         await wait_at_most(caught_up, CATCH_UP_WAIT_S)
         last_changes_us = {d.name: site.rows.last_change_us(d.name) for d in site.rows.datasets()}
@@ -119,7 +132,7 @@ class SiteRoutes:
                 f"site {site.name} is still copying {uncopied} from another site; run this again "
                 "once `farspan version wait` returns"
             )
-        settlement = Settlement(resume.rows, who(request), resume.note, lost_erasures=bool(missing))
+        settlement = Settlement(resume.rows, admin, resume.note, lost_erasures=bool(missing))
         first_days = await self._expired_early(resume)
         if first_days:  # in this order, a repeat finds the loss open, or the days revived
             await site.propose(Forfeit(site.name, refuses=False))
@@ -127,7 +140,6 @@ class SiteRoutes:
             await site.rows.store.table.propose(Revive(dataset, first_day - timedelta(1)))
         dormant = lost_erasures.dormant(site)
         await site.propose(Settle(settlement, last_changes_us, askings=askings, dormant=dormant))
-        return json_response(site.state.history.losses)
 
     def _uncopied(self) -> str:
         """The latest versions that a site with a loss lacks, in words."""

@@ -69,6 +69,8 @@ def _is_declared(ledger: Ledger, request: LoadRequest, numbered: RowNumbers) -> 
     own = ledger.committed.get(request.id or "")
     if own and (own.has_lines_of(request) or not request.correct):
         return True
+    if own and own.row_prefix not in (None, numbered.prefix):
+        return False
     for load in reversed(ledger.committed.values()):
         if load.rows and load.day == request.day:
             has_keys = load.row_prefix == numbered.prefix
