@@ -31,6 +31,12 @@ Refusing an empty CSV part beside parts with headers, and gap words as the
 only items: the tests have sound exports of both kinds. A pipe is no rival to a comma, because of
 ids such as `auth0|17`.
 
+**What the fixes broke.** A second independent test found that the new erasure took a column of items
+named `account` for the users, dropped an odd first key as a header, and still read
+`request_id,cust_id` by order. A table of entries is now read as a load reads it, and in any other,
+only a name or an option picks the column. That test also found deletion dates such as `1/5/2027`
+passing, and sound folders refused for `run=DATE` below a day or for a `_metadata` in JSON.
+
 **Tests.** `tests/inputs/test_no_guesses.py`, and the last two of `tests/inputs/test_outages.py`.
 
 **Cost.** In a store, one more listing for each name that is not found: five for each folder above a

@@ -195,6 +195,8 @@ def test_an_underscore_hides_a_partition_unless_all_have_one(tmp_path):
         ("eventdate=2027-01-05", "", True),
         ("run=2027-01-06/day=2027-01-05", "run=2027-01-06", True),
         ("user=20261110", "", True),
+        ("day=2027-01-05/run=2027-01-06T02", "", True),
+        ("2027-01-05/store_id=20011203", "2027-01-05", True),
     ],
 )
 def test_a_date_counts_under_any_partition_s_name(tmp_path, folder, named, fits):
@@ -215,6 +217,9 @@ def test_a_date_counts_under_any_partition_s_name(tmp_path, folder, named, fits)
         ("dbt_valid_to", "9999-12-31", "2027-01-03"),
         ("_fivetran_active", "true", "false"),
         ("__END_AT", "", "2027-01-03"),
+        ("__END_AT", "", "5"),
+        ("_sdc_deleted_at", "", "05.01.2027 10:00"),
+        ("dbt_valid_to", "12/31/9999", "1/5/2027"),
     ],
 )
 def test_a_line_s_past_versions_are_not_summed(tmp_path, column, present, past):
@@ -291,3 +296,34 @@ def test_an_erasure_needs_only_users(site, tmp_path, content):
     path = write(tmp_path, "a.csv", content) if is_text else part(tmp_path / "a.pq", **content)
     ingest(site.connection, "d", path, op="erase")
     site.check([("2", "b", 2)])
+
+
+@pytest.mark.parametrize(
+    ("text", "options", "fix"),
+    [
+        ("request_id,cust_id\n1,71\n", {}, "--user-column"),
+        ("person_id,account_id\n73,3\n", {}, "--user-column"),
+        ("admin\nu1\nu2\n", {"user_column": "1"}, "--no-header"),
+        ("auth0|17\nauth0|18\n", {}, "--delimiter"),
+    ],
+)
+def test_an_erasure_guesses_nothing(tmp_path, text, options, fix):
+    with pytest.raises(BadInput, match=fix):
+        open_sources(write(tmp_path, "a.csv", text), ReadOptions(**options), users_only=True)
+
+
+@pytest.mark.parametrize(
+    ("options", "user"), [({"item_column": "account"}, "ann"), ({"user_column": "who"}, "bo")]
+)
+def test_an_erasure_finds_the_users_that_a_load_finds(tmp_path, options, user):
+    is_folder = user == "bo"
+    columns = {"item": ["a"]} if is_folder else {"follower": ["ann"], "account": [3]}
+    path = part(tmp_path / ("who=bo" * is_folder) / "a.pq", **columns)
+    (source,) = open_sources(path, ReadOptions(**options), users_only=True)
+    assert next(source.read()).keys.to_pylist() == list(read(path, **options)) == [user]
+
+
+def test_notes_are_no_list_of_files_and_padding_is_no_cut_line(tmp_path):
+    for name, text in ("a.csv", "user,item\nu,a\n\x1a"), ("_metadata", "{}"), ("_SUCCESS", ""):
+        write(tmp_path, name, text)
+    assert read(tmp_path) == {"u": {"a": 1}}

@@ -92,8 +92,8 @@ def choose(
         not_values=[at for at, v in constants.items() if not re.fullmatch(r"-?[\d.]*", v or "")],
         idle=[*idle, *markers, *periods, *([] if day is None else [day])],
     )
-    user = user_column(name, names, options) if isinstance(options, UsersOnly) else None
-    if user is None:
+    user = user_column(name, every, options, layout) if isinstance(options, UsersOnly) else None
+    if user is None or user in constants:
         positions = choose_columns(name, every, options, layout)
     else:  # a constant stands in for the item
         positions, constants[len(every)] = [user, len(every)], "0"

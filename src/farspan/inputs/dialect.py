@@ -70,6 +70,8 @@ def sniff(head: LineBlock, options: ReadOptions) -> Dialect:
     rest = [fields for fields in below if len(fields) == len(first)]
     if has_header is None:
         has_header = _is_header(head.place(line), first, rest, options)
+        if has_header and len(first) == 1:  # one odd key among the users to erase looks the same
+            raise _header_in_doubt(head.place(line), first)
     title_lines = head.first_line - 1 + line
     _check_title(head, sample[:start], first, rest, has_header, title_lines)
     if not has_header:
@@ -127,6 +129,8 @@ def _find_delimiter(head: LineBlock, options: ReadOptions) -> str:
         if others := those(ONLY_BY_OPTION, has_header, has_values):
             raise _no_delimiter(head, "no tab, semicolon, comma or pipe explains it", others[0])
         found = those(DELIMITERS, has_pairs)
+        if found == ["|"] and isinstance(options, UsersOnly):
+            raise _no_delimiter(head, "the pipe may be part of a key to erase", ",")
     if not found:
         raise _no_delimiter(head, "no tab, semicolon, comma or pipe splits most lines")
     if len(found) > 1:
@@ -258,7 +262,11 @@ def _is_header(place: str, first: list[str], rest: list[list[str]], options: Rea
         may_be_names = roles or all(re.fullmatch(WORDS, name) for name in first)
         if not (rest and may_be_names):
             return False
-    raise BadInput(f"{place}: is {first!r:.80} a header? Say so with --header or --no-header")
+    raise _header_in_doubt(place, first)
+
+
+def _header_in_doubt(place: str, first: list[str]) -> BadInput:
+    return BadInput(f"{place}: is {first!r:.80} a header? Say so with --header or --no-header")
 
 
 def stem(text: str) -> str:

@@ -54,7 +54,7 @@ def read_blocks(
                     text = text.removeprefix(MARK).replace(f"\n{MARK}", "\n")
                 yield LineBlock(file.name, text, line, raw.tell() / raw.size())
                 line += text.count("\n")
-                if file.finished and text.rpartition("\n")[2]:
+                if file.finished and text.rpartition("\n")[2].strip(" \t\x1a"):
                     raise BadInput(
                         f"{file}, line {line}: this last line has no end, unlike those that a job "
                         "writes, so the file may be cut short; copy it again, or end that line"

@@ -84,6 +84,9 @@ def _of_parquet(file: File) -> Iterator[Manifest]:
         with each.open() as raw:
             return pq.read_metadata(raw)
 
+    with file.open() as raw:
+        if not raw.read(2**16).startswith(b"PAR1"):  # other tools keep notes under this name
+            return
     summary = footer(file)
     names = {summary.row_group(at).column(0).file_path for at in range(summary.num_row_groups)}
     if listed := {file.path.parent / name for name in names if name}:

@@ -16,6 +16,7 @@ GAP = r"(?i)|null|none|nan|nat|na|n/a|<na>|\\n"
 FLOAT = r"(?i)[+-]?(\d+\.0*|\d+(\.\d+)?e[+-]\d+|\d\.\d+e\d+|inf(inity)?)"
 DATE = r"(\d{4})([-/_.]?)(\d\d)\2(\d\d)([-T _]?\d\d.*)?|(\d{4})-(\d\d?)(-(\d\d?))?"
 WHOLE_DATE = r"20\d\d([-/_.]?)(0[1-9]|1[0-2])\1(0[1-9]|[12]\d|3[01])([-T _]\d\d.*|[01]\d|2[0-3])?"
+OF_TIME = r"(?i)date|day|time|ymd|mmdd|^pt$"
 DATED_FOLDERS = r"/(20\d\d)(?:(0[1-9]|1[0-2])([0-3]\d)|[-/_.](0?[1-9]|1[0-2])[-/_.]([0-3]?\d))(?=/)"
 
 
@@ -81,8 +82,14 @@ def check_id(file: str, role: str, name: str, value: str | None) -> None:
 
 
 def check_day(source: str, values: Mapping[str, str | None], day: date) -> None:
-    """Raise BadInput if a partition's values put its lines on another day."""
+    """Raise BadInput if a partition's values put its lines on another day.
+
+    Beside one that states the day, the date in `run=2027-01-06` is of something else.
+    """
+    is_settled = states_day(values)
     for name, value in values.items():
+        if is_settled and not (is_time(name) or re.search(OF_TIME, name)):
+            continue
         if any(number != getattr(day, part) for part, number in _stated(name, value).items()):
             raise BadInput(
                 f"{source} is filed under the {name} {value}, but the load's day is {day}; name "

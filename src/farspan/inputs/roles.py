@@ -188,14 +188,29 @@ def choose_columns(
     return [chosen[role] for role in roles if role in chosen]
 
 
-def user_column(file: str, names: Sequence[str], options: ReadOptions) -> int | None:
-    """Its position, if an option says it, or its name, or if there is no other column."""
+def user_column(
+    file: str, names: Sequence[str], options: ReadOptions, layout: Layout
+) -> int | None:
+    """The column to erase, or None if the table shows itself to be one of entries.
+
+    An erasure cannot be undone, so in a table of requests, order decides nothing.
+    """
     if options.user_column is not None:
-        return find_column(file, names, "user", options.user_column)
-    named = [at for at, name in enumerate(names) if role_of(name) == "user"]
-    if len(named) == 1 and not (_is(".*name", names[named[0]]) and any(map(_may_be_an_id, names))):
-        return named[0]
-    return 0 if list(names) == ["1"] else None  # one column without a header
+        return find_column(
+            file, names, "user", options.user_column, "0" in asked_columns(options).values()
+        )
+    if layout.numbered:
+        return 0 if layout.numbered == 1 and "user" not in map(role_of, names) else None
+    if options.item_column or options.value_column or {"item", "value"} & {*map(role_of, names)}:
+        return None
+    named = [name for name in names if role_of(name) == "user"]
+    plain = [name for name in named if same_column(name, "user")]
+    if len(plain) == 1 or (named and len({*named, *filter(_may_be_an_id, names)}) == 1):
+        return names.index((plain or named)[0])
+    raise BadInput(
+        f"{file} has the columns {list(names)!r:.300}, whose names do not settle which holds the "
+        "users to erase; say so with --user-column"
+    )
 
 
 def same_column(name: str, other: str) -> bool:
