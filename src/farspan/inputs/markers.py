@@ -15,7 +15,9 @@ MARKERS = {
     r"(_|dbt_)(.*_)?deleted": r"true|t|1",
     r"(_|dbt_)(.*_)?(active|current)": r"false|f|0",
     # A version that still holds may end on a day such as 9999-12-31.
-    r"(_|dbt_)(.*_)?(deleted_at|valid_to|end_at)": r"\d{1,7}|(1\d|20[0-8])\d.*|\d\d?\W\w+\W(19\d|20[0-8]|[0-8])\d(\D.*)?",
+    r"(_|dbt_)(.*_)?(deleted_at|valid_to|end_at)": (
+        r"\d{1,7}|(1\d|20[0-8])\d.*|\d\d?\W\w+\W(19\d|20[0-8]|[0-8])\d(\D.*)?"
+    ),
 }
 
 

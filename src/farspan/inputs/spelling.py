@@ -30,7 +30,9 @@ ANYWHERE = {
     r"""^[\[{]\s*(['"](?s:.*)['"\d]|\d+([,\s]+\d+)+)[\]}]$""": LISTED,
 }
 WHOLE_FLOAT = r"^[+-]?(\d+[.,]0*|\d{1,3}([, ']\d{3})+)$"  # among words, it is a name
-SUSPECT = "|".join([*ANYWHERE, GAP, WHOLE_FLOAT, r"[^\x00-\x{2ff}]"])  # Latin letters are composed
+POWER = r"^\d[eE]\d\d?$"  # which may be an item's name
+# Latin letters are composed.
+SUSPECT = "|".join([*ANYWHERE, GAP, WHOLE_FLOAT, POWER, r"[^\x00-\x{2ff}]"])
 _OPENS_A_PATTERN = np.isin(np.arange(128), list(b"0123456789+-\\#<(=nN[{"))
 _OPENINGS = ("b'", "undef", "Undef", "UNDEF")
 TOTAL = r"(?i)(grand )?totals?:?|sum|summe|gesamt(ergebnis)?"
@@ -108,6 +110,8 @@ def _damaged(distinct: pa.Array, role: str) -> dict[str, str]:
     patterns = dict(ANYWHERE)
     if len(_matching(others, NUMBER)) >= enough:
         patterns[WHOLE_FLOAT] = REWRITTEN
+    if role == "user" and len(_matching(others, f"{NUMBER}|{POWER}")) >= enough:
+        patterns[POWER] = REWRITTEN
     if len(others) < len(distinct):
         has_no_word = role == "user" and len(_matching(others, r"[\d@]|^\S{16,}$")) == len(others)
         if has_no_word or len(_matching(others, f"{NUMBER}|{HASH}")) >= enough:
