@@ -432,5 +432,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A rerun did not say that its version was rolled back](bug-rolled-back-job-said-committed.md)
 - [A dated correction without its prefix replaced another matrix's rows](bug-dated-correction-without-its-prefix.md)
 - [Sites that resumed one after the other were told to try again](bug-sites-resumed-in-turn.md)
+- [A classifier can lose over 0.02 of AUC in a private month](bug-auc-falls-in-a-private-month.md)
+- [The ceilings get nights refused beside heavy users](bug-ceilings-refuse-heavy-users.md)
 
 </details>

@@ -289,3 +289,12 @@ and the old limit stays as an expected failure.
 | `test_fit.py` | The limit of 32,000 bytes outside jobs covers the second before the cutoff again. Only the small calls by which starting sites poll each other are left out of that second. |
 | `node/test_deployment.py` | Its holder of the old certificate shared the file that is issued again, and a client now rereads that. It gets a copy, and must be locked out as before. A client of the replaced file must also go on working. |
 | `engine/test_tile_cache.py` | Damage is tried on one of four shards again, and the other three must be reused whole. |
+
+Independent, model-run reviews found these tests weaker after the fixes for 0.8.0:
+
+| test | what now escapes |
+| --- | --- |
+| `privacy/test_drowned_items.py` | It allowed no refused night, and now allows half. Over 12 secrets, 7 of 48 nights are refused, and 8 were before. The old form is an expected failure in `known/test_heavy_users.py`. |
+| `jobs/test_erasure_order.py` | Its random repeats keep their ids. One under a new id keeps a readmitted key out, which `known/test_restores.py` shows. |
+| `jobs/test_repair.py`, and the tests of retiring and of wiping all sites | Each has lost one order of events. |
+| `border/test_relay.py`, round trips | A first sample that is always too high. |
