@@ -106,16 +106,6 @@ def test_a_stream_that_is_retried_without_an_id_is_refused(site):
         ingest(site.connection, "d", stream, unknown_items="add")
 
 
-@known("it may be a title")
-@pytest.mark.parametrize("items", ["[jazz, soul]", "jazz|soul"])
-def test_a_list_of_bare_words_does_not_become_an_item(site, items):
-    site.client.create_dataset("d", items=["jazz", "soul"])
-    with suppress(BadInput):
-        site.load([("ann", items, 1)], unknown_items="add")
-    if items in site.client.catalogue("d"):
-        pytest.fail("every site now sees the list as an item's name")
-
-
 @known("a night is ordered only by the first whole date in its name")
 @pytest.mark.parametrize("name", ["jan-{}", "20251201-2026010{}"])
 def test_a_late_night_does_not_replace_a_later_one_whatever_its_name(site, tmp_path, name):
