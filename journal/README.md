@@ -203,6 +203,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A sorted table's file, and three lesser faults](bug-two-readings-left.md)
 - [The reader guessed where two readings fitted](bug-guessing-reader.md)
 - [A folder of scores had `_SUCCESS` and a quarter of the users](bug-partial-scores-called-whole.md)
+- [Sound text files were refused as cut, and cut ones loaded](bug-cut-text-files.md)
+- [A label's weight became an entry, and a list of bare words an item](bug-weights-and-bare-lists.md)
 
 </details>
 

@@ -119,6 +119,10 @@ def _reading(
     header: Annotated[
         bool | None, Option("--header/--no-header", help="Whether a CSV file names its columns.")
     ] = None,
+    labels: Annotated[
+        bool | None,
+        Option("--labels/--no-labels", help="Whether svmlight lines start with label[:weight]."),
+    ] = None,
     skip_lines: Annotated[int, Option(min=0, help="Top lines to skip in a CSV file.")] = 0,
     delimiter: Annotated[
         str | None, Option(help=r"A CSV file's separator, such as space, '::' or '\001'.")

@@ -13,12 +13,17 @@ from numpy.typing import NDArray
 from farspan.errors import BadInput
 from farspan.inputs.entries import Entries, Source, check_position, convert, reject
 from farspan.inputs.ids import as_texts, check_ids, distinct_in_any_order, scramble
+from farspan.inputs.lists import lists_among
 from farspan.inputs.names import Names
 from farspan.inputs.options import UnknownItems
 from farspan.specs import MAX_COLUMNS
 
 NUMBERS_HINT = "; here items are column numbers, since the columns have no names"
 HINT = "; to load the rest, pass --unknown-items skip, or add"
+LISTED = (
+    "is a list of items; write one line for each user and item, or if it is one item's name, "
+    "pass --verbatim-ids"
+)
 HASHED_COLUMNS = 2**19  # up to which a table of their hashes stays in the cache
 
 
@@ -90,6 +95,9 @@ class Columns:
         if (unknown := columns < 0).any():
             if self.count and source.heading and source.heading.by_order and unknown.mean() > 0.5:
                 self._check_not_swapped(entries)
+            if not source.verbatim and (listed := next(lists_among(items, self._known), None)):
+                first = int(np.argmax(positions == pc.index(items, listed).as_py()))
+                raise BadInput(f"{entries.where(first)}: the item {listed!r:.80} {LISTED}")
             if self.unknown_items == "refuse":
                 cause = "the item {!r} is not in the dataset's catalogue" + HINT
                 reject(

@@ -57,6 +57,8 @@ class Source:
     partitions: Sequence[Mapping[str, str | None]] = ()  # the values of each that it spans
     identity: object = None  # of its file or table, and of the ids or value that folders add
     beside_empty: str = ""  # says which folder or file of its load may be empty by mistake
+    of_empty_task: bool = False  # a part of no bytes, as a job leaves that writes no headers
+    verbatim: bool = False  # its ids are taken as they are written
     maybe_spent: bool = False  # a stream without rows, as one is that has been read before
     counts_from_0: bool = False  # an svmlight file's size line says so, unless an option does
     small: bool = False  # it has a few chunks at most, and is worth a thread of its own

@@ -47,6 +47,8 @@ class File:
     partitions: Mapping[str, Partition] = field(default_factory=dict)  # from folders' names
     dated: str | None = None  # the name of a folder of the load that it is in, if that is a date
     finished: bool = False  # its writer left a marker that says so
+    beside: Collection[str] = ()  # the names in its folder
+    listed_bytes: int | None = None  # its size in its export's manifest
     decimal_marks: dict[str, str] = field(default_factory=dict)  # of its load; see `Numbers`
     table_versions: dict[object, int] = field(default_factory=dict)  # of its load's Delta tables
 
@@ -115,7 +117,15 @@ class File:
 
     def names(self) -> Collection[str]:
         """What a folder holds, without a look at each."""
-        return set(os.listdir(self.path)) if self.is_local else self.list()
+        return dict.fromkeys(sorted(os.listdir(self.path))) if self.is_local else self.list()
+
+    def tail(self, size_bytes: int) -> bytes:
+        """The last bytes as they are stored. A folder has none."""
+        if self.type() != pyarrow.fs.FileType.File:
+            return b""
+        with self.open() as raw:
+            raw.seek(max(raw.size() - size_bytes, 0))
+            return bytes(raw.read())
 
     def state(self) -> State:
         if self.is_local:

@@ -20,9 +20,9 @@ from farspan.inputs.files import File, is_denial, locate
 from farspan.inputs.manifests import Manifest, check_listed, manifests_in
 from farspan.inputs.partitions import Partition, is_date, is_partition
 from farspan.inputs.roles import is_time, role_of
+from farspan.inputs.unfinished import SUCCESS
 
 DELTA_LOG = "_delta_log"
-SUCCESS = "_SUCCESS"
 # For each table format, the name of something in its folder.
 TABLE_FORMATS = {
     "an Iceberg table": r"metadata/([^/]*\.metadata\.json(\.gz)?|snap-.*\.avro)",
@@ -67,6 +67,7 @@ class Walker:
         self._markers: dict[str, dict[str, FileType]] = {}
         self._denied: set[str] = set()  # folders that may have a Delta log for all that is known
         self._arriving: dict[str, dict[str, str]] = {}
+        self._names: dict[str, Collection[str]] = {}
         self._manifests: dict[str, list[Manifest]] = {}
         self._hidden: File | None = None  # passed over in this walk, though it may hold rows
         self.empty = ""  # says which folder has neither files nor a marker
@@ -123,11 +124,18 @@ class Walker:
     def _arriving_in(self, folder: File) -> dict[str, str]:
         """Raises BadInput if a job is writing the folder."""
         if folder.url not in self._arriving:
-            names: Collection[str] = ()
+            names = self._names_in(folder)
             with _unless_denied():
-                unfinished.check_no_job(folder, names := folder.names())
+                unfinished.check_no_job(folder, names)
             self._arriving[folder.url] = unfinished.arriving(names)
         return self._arriving[folder.url]
+
+    def _names_in(self, folder: File) -> Collection[str]:
+        if folder.url not in self._names:
+            self._names[folder.url] = ()
+            with _unless_denied():
+                self._names[folder.url] = folder.names()
+        return self._names[folder.url]
 
     def _walk(self, place: File, kind: FileType, named: bool = False) -> Iterator[Found]:
         listing = place.list() if kind == FileType.Directory else {}
@@ -139,7 +147,7 @@ class Walker:
         ):
             yield table
         elif kind == FileType.File:
-            yield Found(place)
+            yield Found(replace(place, beside=self._names_in(place.parent)) if named else place)
         elif kind == FileType.Directory:
             check_plain(place, listing)
             unfinished.check_finished(place, listing)
@@ -159,10 +167,13 @@ class Walker:
                 self.empty = f"the folder {place} has no files and no {SUCCESS}"
             found: list[Found] = []
             for name, kind in shown.items():
-                found += self._walk(replace(folder / name, finished=finished), kind)
+                found += self._walk(replace(folder / name, finished=finished, beside=listing), kind)
             manifests += self._manifests_above(place) if named else []
             check_listed(manifests, place, {each.place.path: each.place for each in found})
-            yield from found
+            sizes = {path: size for each in manifests for path, size in each.sizes.items()}
+            for file, delta in found:
+                listed_bytes = sizes.get(file.path, file.listed_bytes)
+                yield Found(replace(file, listed_bytes=listed_bytes), delta)
         else:
             wrong = "does not exist" if kind == FileType.NotFound else "is not a regular file"
             raise BadInput(f"{place} {wrong}")

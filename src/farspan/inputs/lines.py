@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from farspan.errors import BadInput
 from farspan.inputs.entries import Where
 from farspan.inputs.files import File
+from farspan.inputs.truncation import check_unended
 
 BLOCK_CHARACTERS = 2**23
 MAX_QUOTED_LINES = 1000
@@ -54,11 +55,8 @@ def read_blocks(
                     text = text.removeprefix(MARK).replace(f"\n{MARK}", "\n")
                 yield LineBlock(file.name, text, line, raw.tell() / raw.size())
                 line += text.count("\n")
-                if file.finished and text.rpartition("\n")[2].strip(" \t\x1a"):
-                    raise BadInput(
-                        f"{file}, line {line}: this last line has no end, unlike those that a job "
-                        "writes, so the file may be cut short; copy it again, or end that line"
-                    )
+                if text.rpartition("\n")[2].strip(" \t\x1a"):
+                    check_unended(file, line)
         except (UnicodeError, LookupError) as error:
             raise BadInput(
                 f"{file} cannot be read as {encoding} ({error}); "

@@ -20,10 +20,16 @@ class Manifest(NamedTuple):
     file: File
     listed: set[PurePosixPath]
     covers: Callable[[File], bool]  # whether a file is of this export, and so must be on a list
+    sizes: Mapping[PurePosixPath, int | None] = {}  # in bytes
+
+
+class _Meta(msgspec.Struct, frozen=True):
+    content_length: int | None = None
 
 
 class _Entry(msgspec.Struct):
     url: str
+    meta: _Meta = _Meta()
 
 
 class _Unload(msgspec.Struct):
@@ -72,8 +78,11 @@ def _of_redshift(file: File, beside: Collection[str]) -> Iterator[Manifest]:
             shared -= 1
         depths = (n for n in range(shared, -1, -1) if any(parts[n] in beside for parts in paths))
         depth, series = next(depths, shared), {series_of(parts[-1]) for parts in paths}
-        listed = {file.path.parent.joinpath(*parts[depth:]) for parts in paths}
-        yield Manifest(file, listed, lambda each: series_of(each.path.name) in series)
+        sizes = {
+            file.path.parent.joinpath(*parts[depth:]): entry.meta.content_length
+            for parts, entry in zip(paths, entries, strict=True)
+        }
+        yield Manifest(file, set(sizes), lambda each: series_of(each.path.name) in series, sizes)
 
 
 def _of_parquet(file: File) -> Iterator[Manifest]:

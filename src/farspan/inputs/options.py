@@ -22,6 +22,7 @@ class ReadOptions(Spec, frozen=True, kw_only=True):
     day_column: str | None = None  # of dates or times, for `ingest_history`
     index_base: int | None = None  # the first column's number, in svmlight files and tables
     header: bool | None = None
+    labels: bool | None = None  # whether each line of an svmlight file starts with one
     skip_lines: Annotated[int, Meta(ge=0)] = 0  # at the top of a CSV file
     delimiter: str | None = None
     quoting: Quoting | None = None  # how a quote is written inside quotes; usually "double"

@@ -37,6 +37,7 @@ from farspan.inputs.roles import is_time
 from farspan.inputs.svmlight import open_svmlight
 from farspan.inputs.tables import open_arrow, open_frame, open_parquet
 from farspan.inputs.threads import map_ahead
+from farspan.inputs.truncation import is_proven_whole, may_be_left_empty
 from farspan.inputs.unfinished import check_no_rewrite
 
 Shared = dict[str, Any]
@@ -91,10 +92,16 @@ def open_sources(
     check_same_headers(sources)
     check_all_or_no_values(sources)
     check_same_columns(sources, options)
-    empty = next(filter(None, (each.beside_empty for each in sources)), "")
-    if empty and full:
+    if (empty := walker.empty or _doubtful_part(sources)) and full:
         raise may_have_failed(empty)
-    return [replace(each, beside_empty=walker.empty or empty) for each in sources]
+    return [replace(each, beside_empty=empty, verbatim=options.verbatim_ids) for each in sources]
+
+
+def _doubtful_part(sources: Sequence[Source]) -> str:
+    """Says which file may be empty by mistake. A job that writes headers gives each part one."""
+    has_headers = any(each.heading and each.heading.header != "none" for each in sources)
+    doubtful = (each.beside_empty for each in sources if has_headers or not each.of_empty_task)
+    return next(filter(None, doubtful), "")
 
 
 def readings(sources: Sequence[Source]) -> list[str]:
@@ -208,15 +215,9 @@ def _open_file(file: File, options: ReadOptions) -> Source:
         size_bytes = (
             0 if state.size_bytes and kind in TEXTS and file.is_hollow() else state.size_bytes
         )
-    if not size_bytes and file.finished:  # Spark writes one for a task that had no rows
-        if state.size_bytes or not (kind or file.compression):
-            return _no_rows(file.name)
-        if kind in ("csv", "svmlight") and not file.compression:  # any other has some bytes
-            return replace(_no_rows(file.name), beside_empty=f"{file} is empty")
+        is_whole = kind in TEXTS and not file.compression and is_proven_whole(file)
     if not size_bytes:
-        raise BadInput(
-            f"{file} is empty, so its export may have failed; a table without rows needs a header"
-        )
+        return _open_empty(file, kind, is_whole or state.size_bytes > 0)
     if not kind:
         raise BadInput(
             f"the name {file} does not show its format; give --format as one of "
@@ -239,6 +240,20 @@ def _open_file(file: File, options: ReadOptions) -> Source:
 
     small = (TINY_BYTES if file.is_local else 0) < size_bytes <= SMALL_BYTES
     return replace(source, read=read, small=small)
+
+
+def _open_empty(file: File, kind: Format | None, is_whole: bool) -> Source:
+    """A finished job may leave one for a task that had no rows."""
+    if file.finished and (is_whole or not (kind or file.compression)):
+        return _no_rows(file.name)
+    is_plain = kind in ("csv", "svmlight") and not file.compression  # any other has some bytes
+    if file.finished and is_plain and (is_usual := may_be_left_empty(file)) is not False:
+        return replace(
+            _no_rows(file.name), beside_empty=f"{file} is empty", of_empty_task=bool(is_usual)
+        )
+    raise BadInput(
+        f"{file} is empty, so its export may have failed; a table without rows needs a header"
+    )
 
 
 def _check_not_packed(file: File, kind: Format) -> None:

@@ -13,6 +13,7 @@ from farspan.errors import BadInput
 from farspan.inputs.files import File
 from farspan.inputs.partitions import is_partition
 
+SUCCESS = "_SUCCESS"
 # Of a job that writes the whole folder.
 STAGING = r"_temporary|__magic.*|\.(spark|hive)-staging.*|beam-temp-.*|\.temp-beam.*"
 SCRATCH = r"_?_tmp([._].*)?|\.~tmp~|\.rsync-partial|\.distcp\.tmp.*|\.azDownload-.*"

@@ -1,0 +1,86 @@
+"""Whether a plain text file was cut short.
+
+Its bytes cannot show that, since every start of a sound file may be a sound file. What its writer
+has left beside it can: a manifest, checksums, a marker, and the other parts.
+"""
+
+import re
+import struct
+import zlib
+from itertools import islice
+
+from farspan.errors import BadInput
+from farspan.inputs.files import File
+from farspan.inputs.unfinished import SUCCESS, series_of
+
+PART = r"part[-_.]([mr]-)?\d+|data_\d+|\d+_part_\d+|\d{5}-of-\d{5}|(?<!\d)0{4}\d+"
+SPARK_PART = r"part-\d{5,}-.*[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}.*[-.]c\d{3}\..*"
+# Spark's data frames leave an empty file only for their first task, and MapReduce for any.
+EMPTY_TASK = r"part-00000\b.*|part-([mr]-)?\d{5}"
+_CHECKSUMS_HEAD = struct.Struct(">4si")  # a signature, and the bytes that each CRC-32 covers
+_CRC_BYTES = 4
+
+
+def is_proven_whole(file: File) -> bool:
+    """Whether its export says where it ends. Raises BadInput if it ends elsewhere."""
+    if file.listed_bytes is None:
+        return _has_its_checksums(file)
+    if (size_bytes := file.state().size_bytes) != file.listed_bytes:
+        raise BadInput(
+            f"{file} has {size_bytes:,} bytes, but its manifest says {file.listed_bytes:,}, so it "
+            "is cut short or changed; copy it again, or if you have edited it, remove the manifest"
+        )
+    return True
+
+
+def _has_its_checksums(file: File) -> bool:
+    """Hadoop's `.NAME.crc` has one for each chunk. Their number and the last one give the end."""
+    if (name := f".{file.path.name}.crc") not in file.beside:
+        return False
+    with (file.parent / name).open() as sums, file.open() as raw:
+        head = sums.read(_CHECKSUMS_HEAD.size).ljust(_CHECKSUMS_HEAD.size, b"\0")
+        signature, chunk_bytes = _CHECKSUMS_HEAD.unpack(head)
+        if signature != b"crc\0" or chunk_bytes <= 0:
+            return False
+        chunks = -(-raw.size() // chunk_bytes)
+        fits = sums.size() == _CHECKSUMS_HEAD.size + _CRC_BYTES * chunks
+        if fits and chunks:
+            raw.seek((chunks - 1) * chunk_bytes), sums.seek(sums.size() - _CRC_BYTES)
+            fits = zlib.crc32(raw.read()) == int.from_bytes(sums.read())
+    if not fits:
+        raise BadInput(
+            f"{file} does not end as its checksums in {name} say, so it is cut short or changed; "
+            f"copy it again, or if you have edited it, remove {name}"
+        )
+    return True
+
+
+def check_unended(file: File, line: int) -> None:
+    """Raise BadInput if a file's writer would have ended this last line, as jobs do.
+
+    People and spreadsheets often do not. So it takes two signs that a job has written the file.
+    """
+    if file.compression or is_proven_whole(file):
+        return
+    name = file.path.name
+    is_marked = file.finished or SUCCESS in file.beside
+    signs = is_marked + bool(re.search(PART, name)) + bool(re.fullmatch(SPARK_PART, name))
+    if signs > 1 or (signs and _other_parts_end(file)):
+        raise BadInput(
+            f"{file}, line {line}: this last line has no end, unlike those that a job "
+            "writes, so the file may be cut short; copy it again, or end that line"
+        )
+
+
+def may_be_left_empty(file: File) -> bool | None:
+    """Whether its writer leaves a file of this name empty. None if the name shows no writer."""
+    if re.fullmatch(EMPTY_TASK, file.path.name):
+        return True
+    return False if re.fullmatch(SPARK_PART, file.path.name) else None
+
+
+def _other_parts_end(file: File) -> bool:
+    """A writer ends all of its parts alike, so a few speak for them."""
+    own, series = file.path.name, series_of(file.path.name)
+    others = (file.parent / n for n in file.beside if n != own and series_of(n) == series)
+    return any(each.tail(2).rstrip(b"\0").endswith((b"\n", b"\r")) for each in islice(others, 3))

@@ -1,0 +1,98 @@
+"""A text file counts as cut short by what its writer has left, and a sound one loads."""
+
+import gzip
+import json
+import zlib
+
+import pytest
+
+from farspan.errors import BadInput
+from farspan.inputs.options import ReadOptions
+from farspan.inputs.sources import open_sources
+from tests.inputs.support import read, write
+
+ENDED, UNENDED = "u1,7,12\n", "u2,7,34"
+ROWS = {"u1": {"7": 12}, "u2": {"7": 34}}
+SPARK = "part-0000{}-3029ee96-6776-49b6-b2dd-f6807b8d1627-c000.csv".format
+
+
+def export(folder, files, marker=True):
+    for name, content in (files | ({"_SUCCESS": ""} if marker else {})).items():
+        write(folder, name, content)
+    return folder
+
+
+def checksums(text):
+    """As Hadoop writes them."""
+    chunks = (text[at : at + 512].encode() for at in range(0, len(text), 512))
+    return b"crc\0" + b"".join(n.to_bytes(4) for n in (512, *map(zlib.crc32, chunks)))
+
+
+def open_full(folder, **options):
+    sources = open_sources(folder, ReadOptions(**options), full=True)
+    assert not any(each.beside_empty for each in sources)  # which would stop a correction
+
+
+@pytest.mark.parametrize(
+    ("files", "marker"),
+    [
+        ({"plays.csv": ENDED + UNENDED}, True),
+        ({"north.csv": ENDED, "south.csv": UNENDED}, True),
+        ({"week1.csv": ENDED, "week2.csv": UNENDED}, False),
+        ({"week1.csv": ENDED[:-1], "week2.csv": UNENDED}, True),
+        ({"part-0.csv": ENDED[:-1], "part-1.csv": UNENDED}, False),
+        ({"part-0.csv.gz": gzip.compress((ENDED + UNENDED).encode())}, True),
+        ({"part-0.csv": ENDED + UNENDED, ".part-0.csv.crc": checksums(ENDED + UNENDED)}, True),
+    ],
+)
+def test_a_last_line_needs_no_end(tmp_path, files, marker):
+    assert read(export(tmp_path, files, marker)) == ROWS
+
+
+@pytest.mark.parametrize(
+    ("files", "marker"),
+    [
+        ({"week1.csv": ENDED, "week2.csv": UNENDED}, True),
+        ({"data_0.csv": UNENDED, "data_1.csv": ENDED}, False),
+        ({"plays-000000000000.csv": ENDED, "plays-000000000001.csv": UNENDED}, False),
+        ({SPARK(0): UNENDED}, False),
+    ],
+)
+def test_unless_its_writer_ends_lines(tmp_path, files, marker):
+    for data in export(tmp_path, files, marker), sorted(tmp_path.glob("*.csv")):
+        with pytest.raises(BadInput, match=r"line 1: .* cut short"):
+            read(data)
+
+
+@pytest.mark.parametrize("size", [0, 8, 512, 1024, 1592, 1598])
+@pytest.mark.parametrize("by", ["checksums", "manifest"])
+def test_a_cut_is_found_anywhere_if_the_export_gives_the_length(tmp_path, size, by):
+    text = ENDED * 200
+    listed = json.dumps({"entries": [{"url": "s3://b/a.csv", "meta": {"content_length": 1600}}]})
+    proof = {".a.csv.crc": checksums(text)} if by == "checksums" else {"manifest": listed}
+    assert read(export(tmp_path, {"a.csv": text} | proof)) == {"u1": {"7": 2400}}
+    with pytest.raises(BadInput, match="cut short or changed"):
+        read(export(tmp_path, {"a.csv": text[:size]}))
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        {SPARK(0): "", SPARK(1): ENDED},
+        {"part-00000": ENDED, "part-00001": ""},
+        {"0.csv": ENDED, "1.csv": "", ".1.csv.crc": checksums("")},
+    ],
+)
+def test_a_full_load_takes_the_empty_parts_that_jobs_write(tmp_path, files):
+    open_full(export(tmp_path, files), format="csv")
+    assert read(tmp_path, format="csv") == {"u1": {"7": 12}}
+
+
+def test_but_none_that_lacks_the_header_of_the_others(tmp_path):
+    with pytest.raises(BadInput, match=r"part-00000.* is empty"):
+        open_full(export(tmp_path, {SPARK(0): "", SPARK(1): "user,item,plays\n" + ENDED}))
+
+
+def test_no_load_takes_an_empty_part_that_spark_would_not_have_written(tmp_path):
+    with pytest.raises(BadInput, match=r"part-00001.* is empty"):
+        read(export(tmp_path, {SPARK(0): ENDED, SPARK(1): ""}))
