@@ -17,7 +17,7 @@ from tests.support.waiting import until
 # an upgrade, and their unfinished loads to be corrected.
 FIRST = ("fb59941", "040411f")
 # Their unfinished loads have saved nothing, and so just go on.
-STAGING = ("8391cb7", "a34d072", "f1e2299")
+STAGING = ("8391cb7", "a34d072", "f1e2299", "9f96017")
 
 
 @pytest.mark.parametrize("years", [-5, 20])
