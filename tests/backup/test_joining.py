@@ -5,8 +5,10 @@ import asyncio
 import pytest
 
 from farspan.errors import Conflict, NotOwnerYet, NotReady
+from farspan.jobs import retiring
 from farspan.jobs import site as site_services
 from farspan.jobs.api import SiteChange
+from farspan.jobs.catch_up import CatchingUp
 from farspan.jobs.commands import Spare
 from farspan.jobs.protocol import VersionName
 from farspan.jobs.state import Jobs
@@ -133,3 +135,57 @@ async def test_a_backup_that_knows_only_retired_sites_can_resume(stage, store, m
     await stage.start("c")
     await eventually(lambda: stage.table("a").membership.sites == ("a", "c"))
     await resume(stage, "a")
+
+
+async def lacks_version_1(stage, monkeypatch):
+    """Site b has yet to copy it from the two others."""
+    await commit_and_close(stage, "j")
+    monkeypatch.setattr(retiring, "SETTLING_S", 0.1)
+    opened = hold_copies(monkeypatch)
+    await wipe(stage, "b")
+    return opened
+
+
+def consent_to_retire(stage, site, **options):
+    return stage.operator["b"].consent(SiteChange(action="retire", sites=(site,)), **options)
+
+
+@on_stage()
+async def test_no_site_retires_before_a_second_one_has_its_versions(stage, monkeypatch):
+    opened = await lacks_version_1(stage, monkeypatch)
+    with pytest.raises(NotReady, match="still copying version 1 of model m;"):
+        await consent_to_retire(stage, "c")
+    opened.set()
+    await eventually(lambda: kept(stage, "b"))
+    assert (await consent_to_retire(stage, "c")).pending
+
+
+@on_stage()
+async def test_two_retirements_do_not_rely_on_each_other_s_copy(stage, monkeypatch):
+    await lacks_version_1(stage, monkeypatch)
+    await stage.stop("a")
+    assert (await consent_to_retire(stage, "a")).pending
+    with pytest.raises(NotReady, match="which no other remaining site has"):
+        await consent_to_retire(stage, "c")
+
+
+@on_stage()
+async def test_a_site_that_is_away_takes_a_last_copy_along_only_if_accepted(stage, monkeypatch):
+    await lacks_version_1(stage, monkeypatch)
+    await wipe(stage, "a")
+    await eventually(lambda: stage.table("b").unasked == ["a"])
+    await stage.stop("c")
+    with pytest.raises(NotReady, match=r"which no other remaining site has.*--accept-loss"):
+        await consent_to_retire(stage, "c")
+    assert (await consent_to_retire(stage, "c", accept_loss=True)).pending
+
+
+@on_stage()
+async def test_no_site_retires_before_it_has_said_which_versions_it_has(stage, monkeypatch):
+    await commit_and_close(stage, "j")
+    monkeypatch.setattr(retiring, "SETTLING_S", 0.1)
+    monkeypatch.setattr(CatchingUp, "_ask", lambda *_: asyncio.Event().wait())
+    await stage.lose("b")
+    await eventually(lambda: stage.table("b").unasked)
+    with pytest.raises(NotReady, match="the list of the versions at site c"):
+        await consent_to_retire(stage, "c")

@@ -48,6 +48,9 @@ def retire(
     heir: Annotated[
         str | None, Option(help="Gets their models and datasets. Default: the first that remains.")
     ] = None,
+    accept_loss: Annotated[
+        bool, Option("--accept-loss", help="Do without any versions that only those sites have.")
+    ] = False,
     wait: Wait = None,
     withdraw: Withdraw = False,
     profile: ProfileOption = None,
@@ -55,7 +58,7 @@ def retire(
 ) -> None:
     """Consent to remove sites permanently. They leave once every remaining site has run this."""
     change = checked(SiteChange, action="retire", sites=sites, heir=heir)
-    _show_sites(_consent(profile, change, wait, withdraw), as_json)
+    _show_sites(_consent(profile, change, wait, withdraw, accept_loss), as_json)
 
 
 @site_app.command("losses")
@@ -91,11 +94,17 @@ def resume(
     _show_losses(OperatorClient(connect(profile)).resume(word), as_json)
 
 
-def _consent(profile: Path | None, change: SiteChange, wait: str | None, withdraw: bool) -> Sites:
+def _consent(
+    profile: Path | None,
+    change: SiteChange,
+    wait: str | None,
+    withdraw: bool,
+    accept_loss: bool = False,
+) -> Sites:
     operator, timeout_s = OperatorClient(connect(profile)), wait and parse_seconds(wait)
     if withdraw:
         return operator.withdraw(change)
-    operator.consent(change)
+    operator.consent(change, accept_loss)
     if timeout_s:
         operator.wait_changed(change, timeout_s)
     return operator.sites()

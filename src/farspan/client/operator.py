@@ -99,9 +99,13 @@ class OperatorClient:
         """The federation's sites, and the changes to them. Needs the submitter role."""
         return self._connection.call("GET", url("sites"), Sites)
 
-    def consent(self, change: SiteChange) -> Sites:
-        """Give this site's consent. The change is made once every site that remains has."""
-        return self._connection.call("POST", url("sites", "consent"), Sites, json=change)
+    def consent(self, change: SiteChange, accept_loss: bool = False) -> Sites:
+        """Give this site's consent. The change is made once every site that remains has.
+
+        `NotReady` means that it has yet to copy some versions. `accept_loss` does without them.
+        """
+        path, query = url("sites", "consent"), {"accept_loss": accept_loss or None}
+        return self._connection.call("POST", path, Sites, json=change, query=query)
 
     def withdraw(self, change: SiteChange) -> Sites:
         """Take a consent back. That fails if any site has already seen all of them.

@@ -12,13 +12,19 @@ from farspan.jobs.agreement import disputes
 from farspan.jobs.api import Consent, Resume, SiteChange, Sites
 from farspan.jobs.commands import Forfeit, GiveConsent, Settle, Spare, WithdrawConsent
 from farspan.jobs.membership_sync import SHOW
-from farspan.jobs.site import SETTLING_S, SiteServices
+from farspan.jobs.retiring import check_versions_are_spared
+from farspan.jobs.site import SiteServices
 from farspan.rows import expiry
 from farspan.rows.commands.upkeep import Revive
-from farspan.transport.http import caller, json_response, read_json
+from farspan.specs import Spec
+from farspan.transport.http import caller, json_response, query, read_json
 from farspan.versions.api import Loss, Settlement
 
 CATCH_UP_WAIT_S = 10.0
+
+
+class _ConsentQuery(Spec, frozen=True, kw_only=True):
+    accept_loss: bool = False
 
 
 class SiteRoutes:
@@ -67,8 +73,10 @@ class SiteRoutes:
                 f"this node's configuration lacks site {', '.join(unknown)}; add its nodes and its "
                 "trust file, and run `farspan site restart` first"
             )
-        if change.action == "retire":
-            await self._check_versions_are_spared(change.sites)
+        if change.action == "retire" and (leaving := sorted(set(change.sites) & set(site.peers))):
+            await site.propose(Spare(tuple(leaving)))
+            if not query(request, _ConsentQuery).accept_loss:
+                await check_versions_are_spared(site, leaving)
         await site.propose(GiveConsent(site.name, configured, Consent(change, who(request)), True))
         return json_response(self.overview())
 
@@ -146,31 +154,6 @@ class SiteRoutes:
         site = self._site
         models = site.state.models if site.state.history.open_loss() else ()
         return ", ".join(f"version {n} of model {m}" for m in models if (n := site.lacking(m)))
-
-    async def _check_versions_are_spared(self, leaving: tuple[str, ...]) -> None:
-        """A site that can still be copied from must not take the last copy of a version along."""
-        site = self._site
-        staying = [peer for peer in site.peers if peer not in leaving]
-        await site.propose(Spare(leaving))
-
-        def only_there() -> list[str]:
-            return [
-                f"version {version.number} of model {model}"
-                for model, offers in site.state.offered.items()
-                for version in site.state.kept_once(model)
-                if not any(version in offers.get(peer, ()) for peer in staying)
-                and not site.versions.published(model, version.number)
-            ]
-
-        members = [peer for peer in leaving if peer in site.peers]
-        if not only_there() or await site.ask_leader(SHOW, members) == members:
-            return
-        await wait_at_most(site.host.log.until(lambda: not only_there()), SETTLING_S)
-        if only_there():
-            raise NotReady(
-                f"site {site.name} is still copying {only_there()[0]}, which no other remaining "
-                "site has; run this again once `farspan version list` shows it"
-            )
 
     async def _expired_early(self, resume: Resume) -> dict[str, date]:
         """By dataset, the first day of a window that has lost days to a leap of the clocks."""
