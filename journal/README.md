@@ -342,6 +342,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Erased rows stayed in unfinished uploads](bug-unfinished-uploads.md)
 - [A site opened backups that it had not made](bug-unsigned-backups.md)
 - [A wiped site went unnoticed if it met the others while they were empty](bug-empty-sites-vouched-for-each-other.md)
+- [Four faults in pruning, making and choosing backups](bug-pruning-and-choosing-backups.md)
+- [A retired site could take the last copy of a version along](bug-retiring-takes-versions-along.md)
 
 </details>
 

@@ -171,3 +171,16 @@ def test_a_backup_outlasts_a_leader_that_freezes_and_wakes(tmp_path):
         site.backups.restore(store)
         site.resume()
         site.check_has([0, 1])
+
+
+def test_a_leap_of_all_clocks_prunes_only_what_later_days_backups_have_replaced(tmp_path):
+    store = tmp_path / "store"
+    with site_in(tmp_path / "site") as site:
+        site.declare()
+        site.load(0)
+        before = [site.backups.back_up(store, keep_days=3).backup.name for _ in range(2)]
+        pruned = []
+        for day in 100, 101, 102:
+            site.federation.skew_clock(SITE, offset_s=day * 86_400)
+            pruned.append(site.backups.back_up(store, keep_days=3).pruned)
+        assert not pruned[0] and before[1] in pruned[2] and pruned[1] + pruned[2] == before

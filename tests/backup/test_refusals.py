@@ -171,13 +171,18 @@ def test_a_backup_that_the_site_did_not_make_is_refused(
         stranger.backups.restore(store, key_file=key)
 
 
-def test_an_earlier_release_s_backup_during_a_loss_is_not_the_default(stranger, store, key):
+@pytest.mark.parametrize("upgraded", [False, True])
+def test_an_earlier_release_s_backup_during_a_loss_is_not_the_default(
+    stranger, store, key, upgraded
+):
     (path,) = manifests(store)
     real = Manifest.parse(path.name, path.read_bytes())
     own_key = keys.open_slot(real.head.slots, keys.load_private(key))
-    head = structs.replace(real.head, unsettled=True, signature=None)
-    later = Manifest.of(path.name.replace("000001", "000002", 1), head, real.body(own_key), own_key)
-    path.with_name(later.name).write_bytes(later.stored())
+    for serial, signature in enumerate([None] + [real.head.signature] * upgraded, 2):
+        head = structs.replace(real.head, unsettled=True, signature=signature)
+        name = path.name.replace("000001", f"{serial:06}", 1)
+        later = Manifest.of(name, head, real.body(own_key), own_key)
+        path.with_name(name).write_bytes(later.stored())
     with pytest.raises(BadInput, match="an earlier one may have more"):
         stranger.backups.restore(store, key_file=key, trusted=True)
 

@@ -5,8 +5,9 @@ import asyncio
 import pytest
 
 from farspan import failpoints
-from farspan.backup import service
-from farspan.backup.manifest import Item, expired
+from farspan.backup import pruning, service
+from farspan.backup.making import Making
+from farspan.backup.manifest import Item, Manifest, expired
 from farspan.backup.repository import Repository
 from farspan.backup.transfer import Transfer
 from farspan.errors import BadInput, Conflict, Unavailable
@@ -196,3 +197,40 @@ async def test_an_erasure_cancels_a_backup_s_last_attempt(stage, store, monkeypa
     with pytest.raises(Unavailable, match="cancelled, because an erasure must remove rows"):
         await backup
     assert not names(store, "manifests")
+
+
+@on_stage()
+async def test_a_damaged_manifest_keeps_no_rows_that_were_erased_before_it(
+    stage, store, monkeypatch
+):
+    first = (await backups(stage, "b").back_up(store)).backup
+    services = stage.services("b")
+    secret, files = services.jobs.backups.site.table.state.secret, services.rows.store.state.files
+    with_the_row = {Item("rows", file.digest).file_name(secret) for file in files.values()}
+    await stage.rows["b"].erase("d", ["first"], within_s=0)
+    await eventually(lambda: stage.services("b").rows.holdings("d").erasures[0].done)
+    await backups(stage, "b").back_up(store)
+    path = store / "b" / "manifests" / (await backups(stage, "b").back_up(store)).backup.name
+    its_files = set(Manifest.parse(path.name, path.read_bytes()).head.files)
+    path.write_bytes(path.read_bytes()[:-1])
+    monkeypatch.setattr(pruning, "expired", lambda names, _: [n for n in names if n == first.name])
+    assert (await backups(stage, "b").back_up(store, keep_days=7)).pruned == [first.name]
+    assert with_the_row and not with_the_row & names(store, "files")
+    assert its_files <= names(store, "files")
+
+
+@on_stage()
+async def test_a_backup_outlasts_an_erasure_in_each_of_many_datasets(stage, store, monkeypatch):
+    datasets, upload = [f"d{number}" for number in range(service.ATTEMPTS)], Making._upload_files
+    for dataset in datasets:
+        await stage.rows["b"].create_dataset(dataset, columns=4)
+
+    async def overtaken(*arguments):
+        if datasets:
+            await stage.rows["b"].erase(datasets.pop(), ["u"], within_s=0)
+            await asyncio.Event().wait()
+        await upload(*arguments)
+
+    monkeypatch.setattr(Making, "_upload_files", overtaken)
+    report = await backups(stage, "b").back_up(store)
+    assert names(store, "manifests") == {report.backup.name} and not datasets

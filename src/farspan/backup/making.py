@@ -52,7 +52,8 @@ class Making:
         self._needed: dict[str, int] = {}  # the files of this backup that are in the store
         self._uploaded: list[int] = []  # sizes
 
-    async def make(self) -> Report:
+    async def make(self) -> Report | None:
+        """None if it gave way to an erasure, which must remove rows from the files that it pins."""
         site, log = self._site, self._host.log
         if log.frozen:
             raise NotReady(FROZEN)
@@ -72,10 +73,12 @@ class Making:
         async with site.pins.pinned() as snapshot:
             unsettled = site.services.state.history.open_loss() is not None
             whole = newest and sound == newest.files
-            if whole and not unsettled and self._pruning.due(names, time_us):
+            if whole and not unsettled and await self._pruning.due(names, time_us):
                 await self._make_room(snapshot, time_us)
             readers = await self._readers()
             body = await first_of(self._upload(snapshot), self._yield_to_erasures(snapshot))
+        if body is None:
+            return None
         await self._check_all_are_there()
         key = secrets.token_bytes(keys.KEY_BYTES)
         head = Head(
@@ -153,10 +156,6 @@ class Making:
     async def _yield_to_erasures(self, snapshot: Snapshot) -> None:
         sweeper = self._site.services.rows.sweeper
         await self._host.log.until(lambda: sweeper.erased_index() > snapshot.entry.index)
-        raise Unavailable(
-            "the backup was cancelled, because an erasure must remove rows from the files that it "
-            "was copying; run it again"
-        )
 
     async def _upload(self, snapshot: Snapshot) -> Body:
         self._progress.phase = "uploading"

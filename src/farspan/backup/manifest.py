@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from farspan.backup.api import Backup
 from farspan.backup.signing import Signature
+from farspan.border.accounts import DAY_US
 from farspan.errors import BadInput
 from farspan.transport import keys
 from farspan.transport.api import Slot
@@ -161,3 +162,13 @@ def expired(names: list[str], before_us: int) -> list[str]:
     """
     old = [i for i, name in enumerate(names) if time_us_of(name) < before_us]
     return names[:-1][: old[-1] + 1] if old else []
+
+
+def superseded(names: list[str], days: float) -> list[str]:
+    """Those of the backups, oldest first, that later ones of so many other days have followed."""
+    later = set[int]()
+    for place in reversed(range(len(names))):
+        later.add(time_us_of(names[place]) // DAY_US)
+        if len(later) - 1 >= days:
+            return names[: place + 1]
+    return []

@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from farspan.backup.manifest import expired
+from farspan.backup.manifest import expired, superseded
 from farspan.backup.repository import FILES, MANIFESTS, Repository
 from farspan.backup.site import Site
 from farspan.backup.transfer import THREADS
@@ -17,27 +17,35 @@ class Pruning:
 
     def __init__(self, site: Site, repository: Repository, keep_days: float | None) -> None:
         self._log = site.host.log
+        self._carried = site.services.carried
         self._run = site.transfer.run
         self._repository = repository
         self._keep_days = keep_days
         self.pruned: list[str] = []
         self.notes: list[str] = []  # of the last pruning
 
-    def due(self, names: list[str], now_us: int) -> list[str]:
-        days = self._keep_days
-        return [] if days is None else expired(names, now_us - int(days * DAY_US))
+    async def due(self, names: list[str], now_us: int) -> list[str]:
+        """Since the clocks may have leapt, steady clocks or later backups must confirm an age."""
+        if (days := self._keep_days) is None:
+            return []
+        before_us, leap_us = now_us - int(days * DAY_US), (await self._carried.read(now_us)).leap_us
+        confirmed = {*expired(names, before_us - leap_us), *superseded(names, days)}
+        return [name for name in expired(names, before_us) if name in confirmed]
 
     async def prune(self, now_us: int, unsettled: bool, spared: Collection[str] = ()) -> set[str]:
         """Manifests go before their files. Returns the files that went."""
         repository, self.notes = self._repository, []
-        old = self.due(await self._run(repository.names), now_us)
+        old = await self.due(await self._run(repository.names), now_us)
         if old and unsettled:
             old = []
             self.notes += ["no backup was pruned, because the site has a loss that is not settled"]
+        released = set[str]()
         for name in old:
+            if not isinstance(files := await self._files_of(name), FarspanError):
+                released |= files
             await self._run(repository.delete, MANIFESTS, name)
             self.pruned.append(name)
-        unused = (await self._unused()).difference(spared)
+        unused = (await self._unused(released)).difference(spared)
         await self._log.sync()  # a leader that was replaced learns so, and stops
         failpoint("backup.before_prune")
         left = set(unused)
@@ -48,19 +56,26 @@ class Pruning:
             self.notes.append(f"rows may stay in the parts of unfinished uploads: {error}")
         return unused
 
-    async def _unused(self) -> set[str]:
+    async def _unused(self, released: set[str]) -> set[str]:
+        """A manifest that cannot be read may need any file but those that had gone before it."""
         # The files are listed first, so each that another leader's backup needs is new or named.
-        repository = self._repository
-        unused = set(await self._run(repository.files))
-        for name in await self._run(repository.names):
-            try:
-                unused -= (await self._run(repository.manifest, name)).head.files.keys()
-            except Unavailable:
-                raise
-            except FarspanError as error:
-                self.notes.append(f"no file was pruned, because {error}")
-                return set()
+        unused = set(await self._run(self._repository.files))
+        for earlier, name in enumerate(await self._run(self._repository.names)):
+            if isinstance(needed := await self._files_of(name), FarspanError):
+                unused &= released if earlier else set()
+                kept = "some unused files stay" if unused else "no file was pruned"
+                self.notes.append(f"{kept}, because {needed}")
+            else:
+                unused -= needed
         return unused
+
+    async def _files_of(self, backup: str) -> set[str] | FarspanError:
+        try:
+            return set((await self._run(self._repository.manifest, backup)).head.files)
+        except Unavailable:
+            raise
+        except FarspanError as error:
+            return error
 
     async def _delete(self, names: set[str]) -> None:
         while names:

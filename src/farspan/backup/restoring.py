@@ -97,13 +97,25 @@ class Restoring:
         manifest = self._repository.manifest(wanted or names[-1])
         if manifest.head.folder_version > self._site.folder_version:
             raise _too_new(manifest, f"data of version {manifest.head.folder_version}")
-        if manifest.head.unsettled and not (manifest.head.signature or wanted) and len(names) > 1:
-            raise BadInput(
-                f"release {manifest.head.release} made the newest backup, {manifest.name}, during "
-                "a loss, so an earlier one may have more; see `farspan site backups`, and choose "
-                "one with --backup"
-            )
+        if not wanted:
+            self._check_hides_none(names)
         return manifest
+
+    def _check_hides_none(self, names: list[str]) -> None:
+        """Releases up to 0.7.0 backed up a site that had gone back. Later ones go on from there."""
+        for name in reversed(names[1:]):
+            try:
+                manifest = self._repository.manifest(name)
+            except (BadInput, NotFound):  # that must not stand in the way of a sound one
+                continue
+            if not manifest.head.unsettled:
+                return
+            if not manifest.head.signature:
+                raise BadInput(
+                    f"release {manifest.head.release} made backup {manifest.name} during a loss "
+                    "that no later backup has settled, so an earlier one may have more; see "
+                    "`farspan site backups`, and choose one with --backup"
+                )
 
     def _check_empty(self) -> None:
         """A wiped site has copied datasets and versions from the others. Those are not its own."""

@@ -114,9 +114,15 @@ class BackupService:
 
         async def attempt() -> Report:
             repository = await self.site.transfer.open(request.location)
-            if isinstance(request, BackupRequest):
-                return await Making(self.site, repository, request, progress).make()
-            return await Restoring(self.site, repository, request, progress).restore()
+            if isinstance(request, RestoreRequest):
+                return await Restoring(self.site, repository, request, progress).restore()
+            for _ in range(max(1, len(self.site.services.rows.datasets()))):  # each is rewritten
+                if report := await Making(self.site, repository, request, progress).make():
+                    return report
+            raise Unavailable(
+                "the backup was cancelled, because an erasure must remove rows from the files that "
+                "it was copying; run it again"
+            )
 
         try:
             with attempts.serving(None):  # it outlives the client's request

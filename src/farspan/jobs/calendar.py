@@ -8,7 +8,7 @@ from msgspec import Struct
 from farspan.border.accounts import DAY_US
 from farspan.concurrency import Backoff
 from farspan.errors import FarspanError, Unavailable
-from farspan.jobs.carried_time import TOLERANCE_US, CarriedTime
+from farspan.jobs.carried_time import TOLERANCE_US
 from farspan.jobs.protocol import Count
 from farspan.jobs.site import SiteServices
 from farspan.jobs.state import Job
@@ -115,7 +115,6 @@ class Calendar:
 
     def __init__(self, site: SiteServices) -> None:
         self._site = site
-        self._carried = CarriedTime(site.host, site.clocks)
         site.serve(TIME, self._tell)
         site.host.clock.ask_other_sites = self._ask_before_deleting
 
@@ -205,7 +204,7 @@ class Calendar:
             await site.rows.store.reserves.release_where_full()
         await site.host.clock.refresh()
         now = await self._now()
-        carried = await self._carried.read(now.least_us)
+        carried = await self._site.carried.read(now.least_us)
         needed_us = min([now.least_us, *map(_needed_from_us, site.state.undecided(site.name))])
         return SiteTime(
             *now, needed_us, site.host.clock.leapt_us(), carried.time_us, carried.unseen

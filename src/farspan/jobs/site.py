@@ -16,6 +16,7 @@ from farspan.concurrency import Backoff, Wakeup, first_of, wait_at_most
 from farspan.errors import Forbidden, NotOwnerYet, Refused, Unavailable
 from farspan.exposure.service import Budget
 from farspan.jobs.api import JobRequest
+from farspan.jobs.carried_time import CarriedTime
 from farspan.jobs.clocks import Clocks
 from farspan.jobs.commands import Command
 from farspan.jobs.protocol import Capacity, Link
@@ -81,6 +82,7 @@ class SiteServices:
         host.keep_running("jobs.note_start", self._note_start)
         border.members = lambda: self.sites
         self.clocks = Clocks(host)
+        self.carried = CarriedTime(host, self.clocks)
         self.trade_choices: Callable[[str], Awaitable[None]] = lambda _peer: asyncio.sleep(0)
         self.may_be_restored: Callable[[], bool] = lambda: False  # this node has yet to judge that
         self.copying: defaultdict[tuple[str, int], Copying] = defaultdict(Copying)
