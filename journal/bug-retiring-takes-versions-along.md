@@ -2,11 +2,12 @@
 
 **Found by** a review of the rules for retiring, from reading. The tests below then showed each case.
 
-**How it showed.** `site retire` passed while its site still lacked a version, in four ways:
+**How it showed.** `site retire` passed while its site still lacked a version, in five ways:
 
 - Two retirements were pending, and each counted on the copy at the other leaving site.
 - One call to the leaving site failed, so it was taken for dead.
 - The site had not yet asked which versions the leaving site had, so it knew of none to wait for.
+- It counted on the copy at a site that had been wiped since, and no longer listed the model.
 - One remaining site had the version. That left it at one site until the copy had ended.
 
 **Cause.** The check looked only at the sites of the present command, and guessed from one call that a site was gone for good.

@@ -173,7 +173,7 @@ async def test_two_retirements_do_not_rely_on_each_other_s_copy(stage, monkeypat
 async def test_a_site_that_is_away_takes_a_last_copy_along_only_if_accepted(stage, monkeypatch):
     await lacks_version_1(stage, monkeypatch)
     await wipe(stage, "a")
-    await eventually(lambda: stage.table("b").unasked == ["a"])
+    await eventually(lambda: not stage.table("b").offered["m"].get("a"))
     await stage.stop("c")
     with pytest.raises(NotReady, match=r"which no other remaining site has.*--accept-loss"):
         await consent_to_retire(stage, "c")

@@ -120,7 +120,7 @@ class CatchingUp:
         models = replace(inventory, latest={}, kept={})
         await site.propose(CatchUp(peer, models, NOT_YET, site.name, True))
         await site.trade_choices(peer)
-        await site.propose(CatchUp(peer, inventory, askings, site.name, True))
+        await site.propose(CatchUp(peer, inventory, askings, site.name, True, whole=True))
         failpoint("jobs.after_catch_up")
 
     def _may_have_committed(self, job: Job) -> bool:

@@ -287,6 +287,7 @@ class CatchUp(Struct, tag=True):
     askings: int | None = None  # as in the table when this site began to ask
     site: str = ""  # this one
     follows: bool = False  # no model gives way to a deleted one that it follows
+    whole: bool = False  # that site keeps no other versions, even of models that it does not list
 
 
 class Recollect(Struct, tag=True):

@@ -153,8 +153,10 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             if unwitnessed and not (once and _is_recorded(state, unwitnessed, last_changes_us)):
                 state.history.losses += (replace(unwitnessed, found_us=entry.time_us),)
             state.history.settle(replace(settlement, time_us=entry.time_us), last_changes_us)
-        case CatchUp(peer, inventory, askings, site, follows):
+        case CatchUp(peer, inventory, askings, site, follows, whole):
             model_rules.catch_up(state, inventory, site, follows)
+            for offers in state.offered.values() if whole else ():
+                offers.pop(peer, None)
             spares = state.recovery.in_force or state.history.open_loss()
             for each in inventory.models if spares else ():
                 if state.shares(name := each.spec.name, each.id) and name in inventory.kept:
