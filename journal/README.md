@@ -438,5 +438,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Sites that resumed one after the other were told to try again](bug-sites-resumed-in-turn.md)
 - [A classifier can lose over 0.02 of AUC in a private month](bug-auc-falls-in-a-private-month.md)
 - [The ceilings get nights refused beside heavy users](bug-ceilings-refuse-heavy-users.md)
+- [A report showed negative bytes, and an outage as bandwidth](bug-false-times-and-bytes-in-a-report.md)
+- [The status page misled in five places](bug-the-status-page-misled.md)
+- [The nodes' keys in Kubernetes](node-keys-in-kubernetes.md)
 
 </details>

@@ -54,6 +54,25 @@ def test_a_message_parts_its_author_s_time_from_the_link_s(clock):
     assert trace.end_phase().seconds == {"round trips": 1, "other site: b": 3, "link bytes: b": 6}
 
 
+def test_an_outage_is_neither_the_link_s_time_nor_the_author_s(clock):
+    trace = Trace()
+    trace.sending("b")
+    clock[0] += 10
+    trace.delivered("b", Delivery(ready_at=103.5, round_trip_s=1, outage=(102.5, 109)))
+    expected = {"round trips": 0.5, "other site: b": 2, "no link: b": 6.5, "link bytes: b": 1}
+    assert trace.end_phase().seconds == expected
+
+
+def test_a_refund_of_bytes_goes_to_the_phases_that_paid():
+    sent = {"b": 0}
+    exchange = SimpleNamespace(sent_bytes=lambda: sent, waiting_for=dict)
+    timeline = Timeline("a", exchange, 2, lambda _: None)
+    for number, total in enumerate([1000, 1100, 955], 1):
+        sent["b"] = total
+        timeline.begin("round", number)
+    assert [phase.sent_bytes for phase in timeline.progress.timeline] == [955, 0, 0, 0]
+
+
 def test_a_blocked_event_loop_does_not_pass_for_the_network():
     async def run():
         watching = asyncio.create_task(trace.watch_loop())

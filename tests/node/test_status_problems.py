@@ -25,7 +25,7 @@ HEALTH = SimpleNamespace(
 WELL = {"write_error": None, "write_wait_s": 0, "unreached": [], "log": None}
 
 
-def problems(progress=None, datasets=(), links=(), states=("up",) * 3, **n1):
+def problems(progress=None, datasets=(), links=(), states=("up",) * 3, health=HEALTH, **n1):
     nodes = [
         NodeStatus(
             node=node,
@@ -33,7 +33,7 @@ def problems(progress=None, datasets=(), links=(), states=("up",) * 3, **n1):
             state=state,
             role="keeper",
             threads=1,
-            health=HEALTH,
+            health=health,
             checkup=Checkup(running_share=1, idle=True, **WELL | (n1 if node == "n1" else {})),
         )
         for node, state in zip(("n0", "n1", "n2"), states, strict=True)
@@ -113,3 +113,11 @@ def test_a_site_is_critical_once_too_few_nodes_take_copies():
     assert not severities(states=("up", "up", "draining"))
     assert "critical" not in severities(states=("up", "down", "up"))
     assert "critical" in severities(states=("up", "down", "draining"))
+
+
+def test_a_site_without_a_leader_promises_no_repair_until_it_has_one():
+    short = SimpleNamespace(name="d", unreadable=0, short_of_copies=1, exposure=None)
+    leaderless = SimpleNamespace(**vars(HEALTH) | {"leader": None})
+    *_, problem = problems(datasets=[short], health=leaderless)
+    assert "once it has a leader" in problem.advice
+    assert "leader" not in problems(datasets=[short])[0].advice

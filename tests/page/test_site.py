@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 import scipy.sparse
 
+from farspan.errors import Refused
 from farspan.jobs.api import DAY_S
 from farspan.node.status import ENDED_JOBS_SHOWN
 from farspan.specs import SolverSettings
@@ -114,6 +115,25 @@ async def test_a_version_that_is_held_back_says_so_until_it_is_promoted(world, p
     assert "held back" not in await page.shows(".notice", "got version 2")
 
 
+@in_browser
+async def test_a_rollback_and_a_refused_submission_are_shown(world, page):
+    world.commit("monday")
+    world.commit("tuesday")
+    world.at["home"].versions.roll_back("tastes")
+    with pytest.raises(Refused) as refusal:
+        world.submit("wednesday", cap_bytes=1)
+    await page.open(world.page_of("home"))
+    await page.shows("#jobs .warning", "rolled back")
+    assert await page.texts("#jobs .good") == ["committed"]
+    await page.shows("#links", "near/n")
+    cause = "job wednesday of model tastes was refused at submission"
+    await page.shows("#problems", cause)
+    assert str(refusal.value) in world.says("home", "status", cause)
+
+    world.commit("wednesday")
+    await page.until("!problems.textContent.includes('at submission')")
+
+
 @private
 @in_browser
 async def test_a_private_job_shows_its_cost_and_what_is_left_of_the_budget(world, page, policy):
@@ -123,6 +143,8 @@ async def test_a_private_job_shows_its_cost_and_what_is_left_of_the_budget(world
     await page.shows("#job-facts", "with 100% accepted")
     missed = share((await facts(page))["variance missed in all, estimated"])
     assert missed == pytest.approx(quality.missed_in_all, rel=0.05) and quality.privacy_cost > 0
+    hidden = share((await facts(page))["more that noise may hide"])
+    assert hidden == pytest.approx(quality.unseen_cost, rel=0.05, abs=1e-5)
     await page.screenshot("healthy-private")
     assert await page.evaluate("[models, datasets].every((e) => e.scrollWidth <= e.clientWidth)")
 
@@ -130,6 +152,7 @@ async def test_a_private_job_shows_its_cost_and_what_is_left_of_the_budget(world
     shown = await facts(page)
     assert (shown["Accepted cost"], shown["Exposure"]) == ("100.000%", f"{quality.exposure:.3g}")
     assert share(shown["Privacy cost"]) == pytest.approx(quality.privacy_cost, abs=1e-5)
+    assert share(shown["More that noise may hide"]) == pytest.approx(quality.unseen_cost, abs=1e-5)
 
     nights = []  # each as (noise, number)
     await page.open(world.page_of("home"))

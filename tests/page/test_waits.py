@@ -89,6 +89,24 @@ async def test_the_answer_of_every_site_has_its_time_and_goes_when_it_is_old(wor
 
 
 @in_browser
+async def test_a_report_shows_an_outage_as_time_without_a_link(world, page):
+    world.federation.slow("far", round_trip_ms=100)
+    world.submit("monday", settings=SolverSettings(rounds=30), cap_bytes=10**10)
+    until(lambda: (progress := world.jobs.status("monday").progress) and progress.round)
+    world.federation.cut("far")
+    until(lambda: world.jobs.status("monday").waiting_for.get("far", 0) > 15)
+    world.federation.heal()
+    world.jobs.wait("monday", timeout_s=300)
+    timeline = world.at["home"].model("tastes").manifest.timeline
+    assert all(phase.sent_bytes >= 0 for phases in timeline.values() for phase in phases)
+    for phases in timeline.values():
+        waits_s = max(phases, key=lambda phase: phase.wall_s).critical_path_s
+        assert not max(waits_s, key=waits_s.get).startswith("link bytes"), waits_s
+    await page.open(world.report(1))
+    await page.until("document.body.textContent.includes('No link')")
+
+
+@in_browser
 async def test_a_site_that_cannot_report_is_named_for_its_full_disks(world, page):
     world.federation.slow("far", round_trip_ms=100)
     world.submit("monday", settings=SolverSettings(rounds=1000), cap_bytes=10**10)

@@ -1,6 +1,7 @@
 """What the border tells its callers: link measurements and the audit ledger's records."""
 
 import enum
+import math
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
@@ -33,11 +34,16 @@ class LinkState(Struct, frozen=True, kw_only=True):
     background_bytes: int = 0  # sent towards that site today, by UTC, outside jobs
 
 
+Outage = tuple[float, float]  # when a link last had no working connection: from, until (monotonic)
+NO_OUTAGE: Outage = (-math.inf, -math.inf)
+
+
 class Delivery(NamedTuple):
     """How a message came from another site."""
 
     ready_at: float  # when its author could send it, on this node's monotonic clock
     round_trip_s: float
+    outage: Outage = NO_OUTAGE
 
 
 class Crossing(Struct, frozen=True, kw_only=True, omit_defaults=True):

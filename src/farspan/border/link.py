@@ -14,7 +14,7 @@ from collections.abc import Callable, Mapping
 from time import monotonic
 from typing import cast
 
-from farspan.border.api import LinkState, Purpose
+from farspan.border.api import NO_OUTAGE, LinkState, Outage, Purpose
 from farspan.border.dealing import Dealer, Speed
 from farspan.border.demand import Demand
 from farspan.border.dial import Dialler
@@ -91,6 +91,7 @@ class Link:
         self._gateway: str | None = None  # the best guess
         self._sample: Sample | None = None
         self._down_since: float | None = None
+        self._lost_at, self._back_at = NO_OUTAGE
         self._doubted_at = -math.inf  # when the other site last reached us through a relay
         self._given_up_at = -math.inf
         self._hold = Backoff(FIRST_HOLD_S, LONGEST_HOLD_S)
@@ -249,7 +250,7 @@ class Link:
         elif not self._relayed():
             self._gather_until = monotonic() + GATHER_S
         self._connections[via] = Requester(
-            self._host, found, Rate() if via else self.rate, self.wake
+            self._host, found, Rate() if via else self.rate, self.wake, self._outage
         )
         self._gateway = found.node
         self._drop_unwanted()
@@ -262,6 +263,9 @@ class Link:
             return False
         silent_s = connection.silent_s() - self._patience_s()
         return silent_s < SUSPECT_AFTER_S + 2 * connection.round_trip_s
+
+    def _outage(self) -> Outage:
+        return self._lost_at, monotonic() if self._down_since else self._back_at
 
     def _working(self) -> list[Requester]:
         return [each for each in self._connections.values() if self._works(each)]
@@ -393,6 +397,7 @@ class Link:
     def _tend(self) -> None:
         if not (working := self._working()):
             return
+        _, self._back_at = self._outage()
         self._down_since = None
         if samples := [min(each.samples) for each in self._usable() if each.samples]:
             self._sample = min(samples)
@@ -413,8 +418,9 @@ class Link:
         if direct:
             self._dialler.rest()
         elif expected and (self._hold.due or self._found_thin or not self._relayed()):
-            if not self._working():
-                self._down_since = self._down_since or monotonic()
+            if not (self._working() or self._down_since):
+                self._down_since = monotonic()
+                self._lost_at = self._down_since - self.state().silent_s
             self._dialler.advance(self._silent_gateway())
         thin = None if self._seems_cut() else direct and self._thin_bytes_per_s()
         if expected and (thin or self._seems_cut()) and self._is_member(self.sender.peer):

@@ -10,7 +10,7 @@ from functools import partial
 from time import monotonic
 from typing import NamedTuple, Protocol
 
-from farspan.border.api import Delivery, Purpose
+from farspan.border.api import Delivery, Outage, Purpose
 from farspan.border.channel import Channel
 from farspan.border.frames import (
     MAX_NAMES_PER_WANT,
@@ -74,7 +74,12 @@ class Requester:
     """`on_change` is called when the connection ends, or shows life while a ping is open."""
 
     def __init__(
-        self, host: Host, found: Connected, rate: Rate, on_change: Callable[[], None]
+        self,
+        host: Host,
+        found: Connected,
+        rate: Rate,
+        on_change: Callable[[], None],
+        outage: Callable[[], Outage],
     ) -> None:
         self.node = found.node
         self.number = found.number
@@ -90,6 +95,7 @@ class Requester:
         self._guessed_trip_s = found.round_trip_s
         self._certificate = found.certificate
         self._on_change = on_change
+        self._outage = outage
         self._tasks = Tasks(on_failure=self.close)
         self._next_ticket = 0
         self._calls: dict[int, _OpenCall] = {}
@@ -281,4 +287,4 @@ class Requester:
         self.sender.note_arrival(receiver.meter, Transfer(head, message, name))
         trip_s, offset_s = min(self.samples, default=(self._guessed_trip_s, 0.0))
         ready_at = monotonic() - age_s(head.ready, self._host.now_us() + round(offset_s * 1e6))
-        await receiver.accept(name, message, Delivery(ready_at, trip_s))
+        await receiver.accept(name, message, Delivery(ready_at, trip_s, self._outage()))

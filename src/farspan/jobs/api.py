@@ -112,6 +112,14 @@ class Account(Struct, frozen=True, omit_defaults=True):
         return sum(sum(sent.values()) for sent in self.link_bytes.values())
 
 
+class RefusedSubmission(Struct, frozen=True):
+    """A submission that never became a job."""
+
+    job: str
+    time_us: int
+    reason: str
+
+
 class JobStatus(Struct, frozen=True, kw_only=True):
     """A job as one site sees it. "committed" means that the version is readable at that site."""
 

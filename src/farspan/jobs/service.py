@@ -10,7 +10,7 @@ from msgspec import Meta
 
 from farspan.border.service import Border
 from farspan.concurrency import wait_at_most
-from farspan.errors import Conflict, Unavailable
+from farspan.errors import Conflict, Refused, Unavailable
 from farspan.jobs import closings, repair
 from farspan.jobs.admission import Admission
 from farspan.jobs.api import MAX_WAIT_S, Finding, JobRequest, JobStatus, Prediction, Why
@@ -23,6 +23,7 @@ from farspan.jobs.extension import Extensions
 from farspan.jobs.inspector import Inspector
 from farspan.jobs.models import create_model, set_limits
 from farspan.jobs.protocol import CANCEL, SUBMIT, Submission
+from farspan.jobs.refusals import Refusals
 from farspan.jobs.renewal import RENEW, Renewal, past_deleted
 from farspan.jobs.rivals import RIVALS, Rivals
 from farspan.jobs.runner import JobRunner
@@ -67,6 +68,7 @@ class JobService:
         admission, inspector = Admission(site, runner), Inspector(site, runner)
         self._declarations = Declarations(site, runner)
         self.erasures = ErasureMemory(site)
+        self.refusals = Refusals(site)
         self.sites = SiteRoutes(site)
         Extensions(site, site.ask_leader)
         CatchingUp(site, self.erasures)
@@ -189,7 +191,12 @@ class JobService:
         if self._site.state.find(name):
             await self._host.log.sync()
             name = past_deleted(self._site.state, name)
-        await self._site.ask_leader(SUBMIT, Submission(name, asked, who(request)))
+        submission = Submission(name, asked, who(request))
+        try:
+            await self._site.ask_leader(SUBMIT, submission)
+        except Refused as refusal:
+            await self.refusals.note(submission, str(refusal))
+            raise
         await self._catch_up(self._site.state.find(name))
         return json_response(await self._status(name))
 

@@ -100,6 +100,7 @@ class Status:
             },
             jobs=jobs,
             setbacks=setbacks(site),
+            refused=self._jobs.refusals.standing(),
             bounded={
                 name: bounded
                 for name, model in site.state.models.items()

@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from farspan.border.api import LinkState
 from farspan.exposure.api import Bounded, Standing
-from farspan.jobs.api import JobStatus, Sites
+from farspan.jobs.api import JobStatus, RefusedSubmission, Sites
 from farspan.jobs.checkup import Checkup
 from farspan.node.api import Health
 from farspan.rows.api import Erasure
@@ -84,6 +84,7 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     models: dict[str, VersionSummary | None]  # the latest version here; None: not ready
     jobs: list[JobStatus]  # unfinished ones first
     setbacks: dict[str, JobStatus | None] = {}  # by model: its last job, which published nothing
+    refused: dict[str, RefusedSubmission] = {}  # by model: at this site, since its newest job
     bounded: dict[str, Bounded] = {}  # by model: what the row bound did in its last job here
     overdue_erasures: dict[str, list[Erasure]] = {}  # by dataset, deleted ones too
     losses: list[Loss] = []  # of every site

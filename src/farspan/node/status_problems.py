@@ -40,9 +40,13 @@ def old_models(status: SiteStatus, max_age_s: float) -> Iterator[Problem]:
             )
 
 
+def _has_leader(status: SiteStatus) -> bool:
+    return any(node.health.leader for node in status.nodes if node.health)
+
+
 def _of_site(status: SiteStatus) -> Iterator[Problem]:
     healths = [node.health for node in status.nodes if node.health]
-    if not any(health.leader for health in healths):
+    if not _has_leader(status):
         # The node with the most complete log knows best what the site waits for.
         advice = max((health.trouble or "" for health in healths), key=len, default="")
         cause = f"site {status.site} has no leader, so it saves no rows and runs no jobs"
@@ -223,7 +227,8 @@ def _of_data(status: SiteStatus) -> Iterator[Problem]:
             yield Problem("critical", subject, cause, advice)
         elif short:
             cause = f"part of {subject} is short of copies on nodes that are up"
-            advice = "The site copies it again by itself. Stop no other node until then."
+            needs = "enough nodes can write" if _has_leader(status) else "it has a leader"
+            advice = f"The site copies it again once {needs}. Stop no other node until then."
             yield Problem("warning", subject, cause, advice)
 
 
@@ -270,6 +275,10 @@ def _of_jobs(status: SiteStatus) -> Iterator[Problem]:
                 cause += f": {'; '.join(each.cause for each in job.holdups)}"
                 advice = job.holdups[0].advice
             yield Problem("warning", subject, cause, advice)
+    for model, refused in status.refused.items():
+        cause = f"job {refused.job} of model {model} was refused at submission"
+        cause += f", at {iso_time(refused.time_us)}: {refused.reason}"
+        yield Problem("warning", f"model {model}", cause, "Fix that, and submit it again.")
     for model, last in status.setbacks.items():
         cause = f"the last job of model {model} published nothing"
         if last:

@@ -81,7 +81,7 @@ _NOISY = (
 )
 _TIMES = (
     "Each phase's seconds are split by what the job was waiting for, as on the status page. "
-    "Replay is time that was lost to a failure."
+    "Replay is time that was lost to a failure, and no link is time without a connection to a site."
 )
 
 
@@ -131,6 +131,7 @@ def _facts(model: Model) -> str:
     if quality.exposure is not None:
         own = manifest.settings.max_privacy_cost
         facts["Accepted cost"] = _share(manifest.model.max_privacy_cost if own is None else own)
+        facts["More that noise may hide"] = _share(quality.unseen_cost)
         facts["Exposure"] = f"{quality.exposure:.3g}"
     if solution.privacy:
         facts["Row bound"] = f"{solution.privacy.row_bound:.3g}"

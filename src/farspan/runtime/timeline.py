@@ -143,13 +143,23 @@ class Timeline:
         times.compute_s += compute_s
         times.disk_s += disk_s
         times.local_network_s += network_s
-        self.progress.timeline[-1].sent_bytes += int(sent)  # a replayed phase has sent its own
+        self._charge(int(sent))
         if self._exchange.waiting_for():
             times.links_s += max(0, wall_s - compute_s)
         self.progress.waiting_on_nodes = self._waiting_on()
         if self._trace:
             self._show(self._trace.so_far())
         self._report(self.progress)
+
+    def _charge(self, size_bytes: int) -> None:
+        """Bytes go to the newest phase, since a replayed one has sent its own.
+
+        The meter refunds bytes that never left. An earlier phase may have paid for those.
+        """
+        for times in reversed(self.progress.timeline):
+            change_bytes = max(size_bytes, -times.sent_bytes)
+            times.sent_bytes += change_bytes
+            size_bytes -= change_bytes
 
     def _settle(self, path: Path) -> None:
         self.tick()

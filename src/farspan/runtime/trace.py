@@ -21,7 +21,7 @@ T = TypeVar("T")
 U = TypeVar("U")
 
 LOOP, NETWORK, TRIPS = "event loop", "site network", "round trips"
-REPLAY, UNEXPLAINED = "replay", "unexplained"
+REPLAY, UNEXPLAINED, NO_LINK = "replay", "unexplained", "no link"
 _BEAT_S, _LATE_S = 0.01, 0.002  # a loop whose timer is later than this was busy
 _REMEMBERED_S = 600.0
 
@@ -132,13 +132,16 @@ class Trace:
         path = paths[max(0, bisect_left(paths, ready_s - one_way_s, key=_until_s) - 1)]
         now_s, heard_s = self._now_s(), path.until_s + one_way_s
         path = path.after(self._path.since_s)
+        lost_s, back_s = (at - self._origin for at in delivery.outage)
         for kind, until_s in (
             (TRIPS, heard_s),
             (f"other site: {site}", ready_s),
             (TRIPS, ready_s + one_way_s),
+            (f"link bytes: {site}", now_s),
         ):
-            path = path.extended(kind, min(until_s, now_s))
-        self._path = path.extended(f"link bytes: {site}", now_s)
+            for part, end_s in (kind, lost_s), (f"{NO_LINK}: {site}", back_s), (kind, now_s):
+                path = path.extended(part, min(end_s, until_s, now_s))
+        self._path = path
 
     async def watch_loop(self) -> NoReturn:
         """Measure the event loop's lateness, which would otherwise pass for the network's."""

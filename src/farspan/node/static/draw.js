@@ -14,6 +14,7 @@ const WAITS = [
   "replay",
   "other jobs",
   "unexplained",
+  "no link",
 ];
 
 export function el(tag, attributes = {}, ...children) {

@@ -88,12 +88,12 @@ function drawLinks() {
   const rows = Object.entries(status.links).map(([site, link]) => [
     site,
     state(link),
-    link.gateway,
+    link.gateway && `${site}/${link.gateway}`,
     link.reachable === false ? null : duration(link.round_trip_s),
     link.bytes_per_s && `${(link.bytes_per_s / 125e3).toFixed(0)} Mbit/s`,
     duration(link.clock_offset_s),
   ]);
-  const header = ["site", "state", "gateway", "round trip", "speed to here", "clock offset"];
+  const header = ["site", "state", "its gateway", "round trip", "speed to here", "clock offset"];
   fill("links", table(header, rows, "This is the only site."));
 }
 
@@ -103,6 +103,7 @@ const isWaiting = (job) =>
   (job.state === "running" && Math.max(...Object.values(job.waiting_for)) >= NOTICED_WAIT_S);
 
 function jobState(job) {
+  if (job.rolled_back) return "rolled back";
   if (job.held_back.length) return "held back";
   const awaited = Object.keys(job.waiting_for).join(", ");
   if (job.progress?.resumed > 2 && !ended(job)) return `stalled in ${job.progress.phase}`;
@@ -113,7 +114,9 @@ function jobState(job) {
 }
 
 const jobBadge = (job) =>
-  job.held_back.length || isWaiting(job) ? badge("warning", jobState(job)) : toned(job.state, jobState(job));
+  job.rolled_back || job.held_back.length || isWaiting(job)
+    ? badge("warning", jobState(job))
+    : toned(job.state, jobState(job));
 
 function drawJobs(selected) {
   const rows = status.jobs.map((job) => {
@@ -219,6 +222,7 @@ function accuracyFacts({ solution: { quality, privacy }, settings, model, total_
   return {
     "variance missed in all, estimated": percent(missed) ?? NOT_MEASURED,
     "lost to privacy, of exact PCA's variance": isPrivate ? `${percent(cost)}, with ${percent(accepted)} accepted` : null,
+    "more that noise may hide": quality.exposure == null ? null : (percent(quality.unseen_cost) ?? NOT_MEASURED),
     "row bound": privacy && `${figure(privacy.row_bound)}; about ${percent(privacy.bounded_share)} of rows were scaled down`,
     "epsilon of this job": privacy && guarantee({ ...privacy, complete: true }),
     "total epsilon": guarantee(total),
