@@ -16,7 +16,7 @@ from farspan.inputs.changes import check_no_change
 from farspan.inputs.choice import Choice, choose
 from farspan.inputs.days import Days
 from farspan.inputs.decimals import Numbers
-from farspan.inputs.dialect import Dialect, is_number, known_names, sniff
+from farspan.inputs.dialect import Dialect, is_number, known_names, sniff, stem
 from farspan.inputs.entries import Entries, Source, Where
 from farspan.inputs.files import File
 from farspan.inputs.ids import as_texts
@@ -29,7 +29,7 @@ from farspan.inputs.odd_lines import (
     check_no_stray_quote,
     check_not_the_header,
 )
-from farspan.inputs.options import NO_COLUMN, ReadOptions
+from farspan.inputs.options import NO_COLUMN, ReadOptions, UsersOnly
 from farspan.inputs.roles import ROLES, asked_columns, check_no_times
 from farspan.inputs.spelling import Spelling, spellings_for
 from farspan.inputs.tables import table_entries
@@ -92,7 +92,21 @@ def _choose(file: File, dialect: Dialect, options: ReadOptions) -> Choice:
                     f"{file} has no header, and its column {at + 1}",
                     [fields[at] for fields in sample],
                 )
+        if isinstance(options, UsersOnly) and len(names) > 1 and choice.heading.by_order:
+            _check_no_requests(file, sample)
     return choice
+
+
+def _check_no_requests(file: File, sample: list[list[str]]) -> None:
+    """A list of users to erase may start each line with its number, or have several on a line."""
+    firsts = [fields[0] for fields in sample]
+    is_numbered = all(map(str.isdecimal, firsts))
+    are_alike = all(stem(fields[0]) == stem(fields[1]) for fields in sample)
+    if len(set(firsts)) == len(firsts) and (is_numbered or are_alike):
+        raise BadInput(
+            f"{file} has no header, so nothing settles which column holds the users to erase; "
+            "give its position with --user-column"
+        )
 
 
 def _check_could_be(role: str, column: str, texts: list[str]) -> None:

@@ -73,7 +73,7 @@ def sniff(head: LineBlock, options: ReadOptions) -> Dialect:
         if has_header and len(first) == 1:  # one odd key among the users to erase looks the same
             raise _header_in_doubt(head.place(line), first)
     title_lines = head.first_line - 1 + line
-    _check_title(head, sample[:start], first, rest, has_header, title_lines)
+    _check_title(head, sample[:start], first, rest, has_header, title_lines, options)
     if not has_header:
         names = [str(at + 1) for at in range(len(first))]
         return Dialect(syntax, names, False, title_lines, title_lines, [first, *rest])
@@ -196,6 +196,7 @@ def _check_title(
     rest: list[list[str]],
     has_header: bool,
     lines: int,
+    options: ReadOptions,
 ) -> None:
     """No line that could be a record is skipped without an option."""
     texts, width = head.text.split("\n"), len(first)
@@ -206,6 +207,8 @@ def _check_title(
             fits = len(fields) == width and sum(map(bool, fields)) >= min(width, 3)
         else:
             fits = any(texts[line].count(delimiter) == width - 1 for delimiter in DELIMITERS)
+        if isinstance(options, UsersOnly):  # where one key is a whole record
+            fits |= not has_header or " " not in "".join(fields)
         if not is_comment and (fits or _reads_as_data(texts[line], rest)):
             raise BadInput(
                 f"{head.place(line)}: {texts[line]!r:.80} may be data, but the table seems to "

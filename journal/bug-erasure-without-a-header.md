@@ -1,0 +1,13 @@
+# An erasure without a header took line numbers for users
+
+**Found by** an independent test of the clients.
+
+**How it showed.** pandas wrote `index,user` without a header, and `ingest --op erase` erased the users who were named like the line numbers. In a list with notes after some keys, the bare keys at the top were dropped as a title.
+
+**Cause.** Both rules came from tables of entries, where the user comes first and a record has two fields.
+
+**Fix.** If the first column could be line numbers, or looks like the second, and none of its values repeats, an erasure needs `--user-column`. A line that could be one key is never skipped.
+
+**Test.** `test_an_erasure_guesses_nothing` in `tests/inputs/test_no_guesses.py`.
+
+**Cost.** An erasure from such a table of entries needs `--user-column 1`.
