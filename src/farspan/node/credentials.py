@@ -64,6 +64,7 @@ class Credentials:
         host.api.route("GET", "/v1/revocations", "admin", self._list)
         host.api.route("POST", "/v1/revocations", "admin", self._revoke)
         host.keep_running("node.reload_keys", self._follow_files)
+        host.keep_running("node.shed_requests", self._shed_requests)
 
     def _is_revoked(self, who: Caller) -> bool:
         return self._knows_revoked(_key(who))
@@ -98,6 +99,14 @@ class Credentials:
         others = [] if self._is_current() else log.members()
         if any(await asyncio.gather(*(self._ask(node, who) for node in others))):
             raise Forbidden(f"the certificate of {who.name} ({who.serial}) is revoked")
+
+    async def _shed_requests(self) -> None:
+        """Those that it took before its disk hung would wait for as long as their clients do."""
+        log = self._host.log
+        while True:
+            await log.until(lambda: log.left_for_its_disk)
+            self._host.api.give_up(lambda route: route.path not in RESCUE_PATHS, f"{log.trouble()}")
+            await log.until(lambda: not log.left_for_its_disk)
 
     async def _ask(self, node: str, who: Caller) -> bool:
         with contextlib.suppress(Unavailable):

@@ -4,7 +4,8 @@ import asyncio
 import logging
 import re
 import time
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from contextlib import asynccontextmanager
 from typing import Any, NamedTuple, TypeVar, overload
 
 import msgspec
@@ -73,6 +74,8 @@ class Api:
         self.clock_is_astray: Callable[[], bool] = lambda: False
         self.admit: Callable[[Route, Caller], Awaitable[None]] | None = None
         self.observe: Callable[[Route, int, float], None] = lambda route, status, seconds: None
+        self._under_way: dict[asyncio.Timeout, Route] = {}
+        self._why_given_up = ""
         self._identity = identity
         self._limits = config.limits
         capacity_bytes = min(config.limits.max_buffered_bytes, config.memory_bytes // POOL_SHARE)
@@ -94,9 +97,10 @@ class Api:
             try:
                 self._authorise(request, route)
                 with attempts.serving(request.headers.get(ATTEMPT_HEADER)):
-                    if self.admit:
-                        await self.admit(route, request[_CALLER])
-                    response = await self._within_limits(request, handler, pool)
+                    async with self._unless_given_up(route):
+                        if self.admit:
+                            await self.admit(route, request[_CALLER])
+                        response = await self._within_limits(request, handler, pool)
                 status = response.status
                 return response
             except (FarspanError, web.HTTPException) as error:
@@ -110,6 +114,27 @@ class Api:
 
         self._app.router.add_route(verb, path, guarded)
         self.routes.append(route)
+
+    def give_up(self, which: Callable[[Route], bool], cause: str) -> None:
+        """End these routes' requests under way with `Unavailable`, as if their clients had left."""
+        self._why_given_up = cause
+        for scope, route in self._under_way.items():
+            if which(route) and not scope.expired():
+                scope.reschedule(asyncio.get_running_loop().time())
+
+    @asynccontextmanager
+    async def _unless_given_up(self, route: Route) -> AsyncIterator[None]:
+        scope = asyncio.timeout(None)
+        try:
+            async with scope:
+                self._under_way[scope] = route
+                yield
+        except TimeoutError:
+            if scope.expired():
+                raise Unavailable(self._why_given_up) from None
+            raise
+        finally:
+            del self._under_way[scope]
 
     def runner(self) -> web.AppRunner:
         return web.AppRunner(
