@@ -205,6 +205,9 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A folder of scores had `_SUCCESS` and a quarter of the users](bug-partial-scores-called-whole.md)
 - [Sound text files were refused as cut, and cut ones loaded](bug-cut-text-files.md)
 - [A label's weight became an entry, and a list of bare words an item](bug-weights-and-bare-lists.md)
+- [An erasure without a header took line numbers for users](bug-erasure-without-a-header.md)
+- [`score` waited for a node that its site had given up](bug-hung-node-kept-its-requests.md)
+- [The nightly scores could keep an erased user](bug-nightly-scores-kept-erased-users.md)
 
 </details>
 

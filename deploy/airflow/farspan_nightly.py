@@ -58,7 +58,8 @@ def job(dag_run=None) -> None:
 
 @task
 def scores() -> None:
-    farspan("scorer", "score", MODEL, f"--out={SCORES}", "--top=10")
+    """Of the current rows, since an erasure may already have taken the version's own."""
+    farspan("scorer", "score", MODEL, f"--out={SCORES}", "--top=10", "--current")
 
 
 @task(trigger_rule="all_done")

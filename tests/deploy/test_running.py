@@ -246,6 +246,10 @@ def test_airflow_s_tasks_make_the_next_night_and_a_repeat_makes_no_other_version
     jobs = [each["job"] for each in json.loads(site.run("job", "list", "--json"))]
     assert [job for job in jobs if "01-02" in job] == ["tastes-2027-01-02"]
     assert pq.read_table(site.folder / "scores").num_rows == USERS
+    gone = pq.read_table(site.folder / "scores")["key"][0].as_py()
+    dag.farspan("loader", "rows", "erase", "clicks", gone, "--within-hours=0", "--wait-s=120")
+    dag.scores()
+    assert gone not in pq.read_table(site.folder / "scores")["key"].to_pylist()
     with pytest.raises(NoRetry, match="lacks the role"):
         dag.farspan("loader", "job", "list")
 
