@@ -4,6 +4,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 from datetime import date
 from enum import IntEnum
+from itertools import takewhile
 
 
 class Refusal(IntEnum):
@@ -25,10 +26,17 @@ class Run:
     as_of: date | None = None
     full: bool = False
     correct: bool = False
+    batch = False
 
     @property
     def users(self):
         return {user for user, _, _ in self.lines}
+
+
+class Put(Run):
+    """A program's batch."""
+
+    batch = True
 
 
 @dataclass
@@ -124,6 +132,9 @@ class Books:
         if not run.correct:
             return Refusal.ALWAYS
         place = next(at for at, write in enumerate(self.writes) if write is corrected)
+        later = [write.run for write in self.writes[place + 1 :] if write.run.day == run.day]
+        if run.day and all(each.op == "add" for each in [corrected.run, *later, run]):
+            return Refusal.NEVER if len(later) < 8 else Refusal.MAYBE
         place = corrected.first if corrected.run.full else place
         rivals = self.writes if run.day else self.writes[place:]
         others = [w for w in rivals if w.run.day == run.day and w.run.load_id != run.load_id]
@@ -131,11 +142,20 @@ class Books:
             return Refusal.ALWAYS
         return Refusal.MAYBE if others else Refusal.NEVER
 
+    def _is_replaced(self, batch):
+        later = takewhile(lambda write: write is not batch, reversed(self.writes))
+        return any(w.run.op == "replace" and w.run.users & batch.run.users for w in later)
+
     def _overtaken(self, run):
         """An export must not replace a later one's rows."""
         if not run.as_of or run.op == "add":
             return Refusal.NEVER
         later = [write for write in self.writes if (write.run.as_of or date.min) > run.as_of]
-        if any(write.lines and write.run.op == "replace" for write in later):
+        users = {user for user in run.users if self.bars.get(user, date.min) <= run.as_of}
+        later = [w for w in later if run.full or not w.run.batch or w.run.users & users]
+        if any(w.lines and w.run.op == "replace" and not w.run.batch for w in later):
+            return Refusal.ALWAYS
+        batches = [w for w in later if w.run.batch and w.run.users & users]
+        if any(each.lines and not self._is_replaced(each) for each in batches):
             return Refusal.ALWAYS
         return Refusal.MAYBE if later else Refusal.NEVER

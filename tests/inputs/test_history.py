@@ -179,13 +179,14 @@ def test_a_correction_that_one_day_refuses_changes_no_day(site):
     site.declare(TODAY)
     night("monday", [("u", "a", 1, ago(2)), ("u", "a", 10, ago(1))])
     night("tuesday", [("u", "b", 1, ago(1)), ("u", "b", 10, TODAY)])
+    site.load([("v", "a", 1)], day=ago(1))
     before = site.client.loads("d"), site.sealed("monday")
     with pytest.raises(Conflict, match="cannot be corrected"):
         night("monday", [("u", "a", 2, ago(2)), ("u", "a", 20, ago(1))])
     assert (site.client.loads("d"), site.sealed("monday")) == before
-    site.check([("u", "a", 11), ("u", "b", 11)])
+    site.check([("u", "a", 11), ("u", "b", 11), ("v", "a", 1)])
     night("monday", [("u", "a", 2, ago(2)), ("u", "a", 10, ago(1)), ("u", "a", 100, TODAY)])
-    site.check([("u", "a", 112), ("u", "b", 11)])
+    site.check([("u", "a", 112), ("u", "b", 11), ("v", "a", 1)])
 
 
 @pytest.mark.parametrize("first", [[], [("u", "a", 1, ago(1))]])
@@ -272,8 +273,7 @@ def test_finishing_such_a_history_is_no_correction_of_its_other_days(site):
 
 def test_a_day_that_leaves_the_window_while_it_is_read_is_left_out(site, monkeypatch):
     def set_day(day):
-        clock = SimpleNamespace(now=lambda zone: datetime.fromordinal(day.toordinal()))
-        monkeypatch.setattr("farspan.client.history.datetime", clock)
+        set_loaders_day(monkeypatch, day)
 
     def across_midnight(lines):
         set_day(ago(1))
@@ -286,3 +286,37 @@ def test_a_day_that_leaves_the_window_while_it_is_read_is_left_out(site, monkeyp
     with pytest.raises(BadInput, match="every line is of a day before"):
         across_midnight(old)
     site.check([("u", "b", 1)])
+
+
+def set_loaders_day(monkeypatch, day):
+    clock = SimpleNamespace(now=lambda zone: datetime.fromordinal(day.toordinal()))
+    monkeypatch.setattr("farspan.client.history.datetime", clock)
+
+
+def test_a_history_that_begins_at_midnight_is_loaded(site, monkeypatch):
+    site.declare(TODAY)
+    set_loaders_day(monkeypatch, ago(1))
+    assert load(site, history([("u", "a", 1, ago(6)), ("u", "b", 1, ago(1))])).expired_lines == 1
+    with pytest.raises(BadInput, match="no job would see it"):
+        load(site, history([("u", "a", 1, ago(6))]))
+    set_loaders_day(monkeypatch, ago(2))
+    with pytest.raises(BadInput, match="no job would see it"):
+        load(site, history([("u", "a", 1, ago(7)), ("u", "c", 1, ago(2))]))
+    site.check([("u", "b", 1)])
+
+
+def test_a_rerun_frees_the_label_of_a_history_whose_first_day_has_left(site, monkeypatch):
+    def die(stage, share):
+        if stage == "saving":
+            raise Died
+
+    async def yesterday(*_):
+        return ago(1), ago(1)
+
+    site.declare(TODAY)
+    with monkeypatch.context() as then, pytest.raises(Died):
+        set_loaders_day(then, ago(1))
+        then.setattr("farspan.rows.writing.today.Today.for_load", yesterday)
+        load(site, history(LINES), seal="all", on_progress=die)
+    assert not load(site, history(LINES), seal="all").seal_held
+    site.check(KEPT, site.cut(site.sealed("all").time_us))

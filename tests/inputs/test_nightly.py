@@ -11,6 +11,7 @@ import pytest
 from farspan.cli.nightly import _load_night
 from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.inputs import files, nights
+from farspan.rows.table import night_names
 from tests.inputs.site import TODAY, write_csv
 
 
@@ -150,3 +151,51 @@ def test_a_rerun_dates_a_night_that_an_earlier_release_left_undated(site, tmp_pa
     run_night(site, tmp_path, "20260106", later)
     with pytest.raises(Conflict, match="would replace newer rows"):
         run_night(site, tmp_path, "20260105", [("ann", "a", 2)])
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        "jan-9 jan-10",
+        "Jan-31 February-1",
+        "31st-dec 1st-jan",
+        "dec-28-jan-3 jan-4-jan-10",
+        "20251201-20260105 20251201-20260106",
+        "2026-01-04 20251201-20260105",
+        "20260101-05 20260101-06",
+        "2026010509 2026010510",
+        "night-9 night-10",
+        "sunday monday",
+        "w1-fri w2-wed",
+    ],
+)
+def test_nights_are_ordered_by_their_names(names):
+    first, second = names.split()
+    assert night_names.compare(second, first) < 0
+    assert night_names.compare(first, second) > 0
+
+
+@pytest.mark.parametrize("name", ["jan-{}", "20251201-2026010{}", "2026-01-01T0{}", "n{}"])
+def test_a_late_night_is_refused_whatever_its_name(site, gate, tmp_path, name):
+    def night(day, **options):
+        lines = None if (tmp_path / name.format(day)).exists() else [("ann", "a", day)]
+        run_night(site, tmp_path, name.format(day), lines, **options)
+
+    site.declare()
+    night(4), night(6), night(4)
+    with pytest.raises(Conflict, match="replace newer rows"):
+        night(5)
+    gate.before("commit", lambda: night(8))
+    with pytest.raises(Conflict, match="replace newer rows"):
+        night(7)
+    night(3, op="add")
+    site.check([("ann", "a", 11)])
+    night(7, any_day=True)
+    site.check([("ann", "a", 7)])
+
+
+def test_a_mistyped_year_stops_no_night(site, tmp_path):
+    site.declare()
+    for value, night in enumerate(["2096-01-05", "2026-01-06"], 1):
+        run_night(site, tmp_path, night, [("ann", "a", value)])
+    site.check([("ann", "a", 2)])

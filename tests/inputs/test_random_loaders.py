@@ -25,7 +25,7 @@ from farspan.node.folder import FORMAT_VERSION
 from farspan.rows.batch import Batch
 from farspan.versions.service import VersionService
 from tests.campaign.patience import insist
-from tests.inputs.books import Books, Open, Refusal, Run
+from tests.inputs.books import Books, Open, Put, Refusal, Run
 from tests.inputs.site import USERS, ago, with_and_without_days
 from tests.jobs.stage import Adder, Script
 from tests.rows.support import healed, quick_service
@@ -147,7 +147,7 @@ class Operator:
     def _put(self, batch_id, run):
         ((user, _, value),) = run.lines
         batch = Batch([user], [0, 1], [0], [value], run.op)
-        self.site.client.put("d", batch_id, batch, day=run.day, replay=self.replay)
+        self.site.client.put("d", batch_id, batch, day=run.day, as_of=run.as_of, replay=self.replay)
         self.books.commit(Open(run, len(self.books.writes)))
 
     def _erase(self, users, within_s):
@@ -217,6 +217,38 @@ class Operator:
         finally:
             self.loading = within_another
             self.gate.clear()
+
+
+class Programs(Operator):
+    """Also sends many dated batches."""
+
+    def step(self):
+        self.put()
+        super().step()
+
+    def put(self):
+        user, op = self.chance.choice(FEW), self.chance.choice(["replace", "add"])
+        run = Put(((user, "a", 1000),), op=op, **self._date())
+        self.tally["put"] += 1
+        refusal = self.books.refusal(run)
+        try:
+            self._do(self._put, f"event{self.tally['put']}", run)
+        except Conflict:
+            assert refusal, "nothing spoke against the batch"
+        else:
+            assert refusal != Refusal.ALWAYS
+
+    def _date(self):
+        days_ago = max(0, 40 - len(self.runs) - self.chance.randrange(4))
+        return {"as_of": ago(days_ago) if self.chance.random() < 0.8 else None}
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_exports_and_dated_batches_undo_no_newer_rows(site, gate, tmp_path, seed):
+    site.declare()
+    operator = Programs(site, gate, seed, False, tmp_path)
+    for _ in range(STEPS // 2):
+        operator.step()
 
 
 @with_and_without_days

@@ -132,6 +132,7 @@ def _load_night(
     ordered = not (window_days or options["any_day"] or options["op"] == "add")
     if not (window_days or options["day_column"]):
         options["as_of"] = nights.export_day(night) if ordered else nights.day_in(night)
+        options["night"] = ordered
     elif not options["day_column"]:
         options["day"] = day or night
     if _persist(partial(nights.is_empty, folder, night)):

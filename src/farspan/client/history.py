@@ -124,6 +124,8 @@ def ingest_history(
     client.await_items(dataset, columns.new.texts.to_pylist())
     request = structs.replace(request, columns=client.dataset(dataset).columns)
     begun = client.begin_history(dataset, request)
+    taken = {load.day for load in begun}  # midnight may have passed at the site since
+    expired += sum(len(lines) for day in days.keys() - taken for lines in days[day])
     saved = loading.finish(client, dataset, begun, lambda load: lines_of(load.day), on_progress)
     loads = [
         loading.summary(dataset, before, load, skipped.get(load.day, Skipped({}, 0)))

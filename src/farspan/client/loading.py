@@ -70,6 +70,7 @@ class Run(Struct, frozen=True, kw_only=True):
     replay: bool = False
     unknown_items: UnknownItems = "refuse"
     same_users: bool | None = None
+    night: bool = False
     seen_index: int | None = None  # as in `LoadRequest`
 
     def __post_init__(self) -> None:
@@ -118,6 +119,7 @@ def ingest(
     replay: bool = False,
     key_prefix: str = "",
     same_users: bool | None = None,
+    night: bool = False,
     options: ReadOptions = ReadOptions(),  # noqa: B008
     unknown_items: UnknownItems = "refuse",
     on_reading: Callable[[str], None] = lambda reading: None,
@@ -137,7 +139,8 @@ def ingest(
     A dataset with a window needs the `day` that the load is of. Folders such as `day=2027-01-05`
     must agree with it, unless `any_day`. Without a window, `as_of` is the day of the export, and
     the load is refused if a later export has been loaded, unless `any_day`. After a `full` load,
-    the rows that it lacks are gone: from that day, if it has one.
+    the rows that it lacks are gone: from that day, if it has one. With `night`, the id names a
+    night, and a `replace` is also refused if the id of a later one has been loaded.
 
     A matrix's keys are `key_prefix` and its row numbers. It replaces stored rows with those keys
     only if `same_users` says that they are of the same users. By default, they are if they come
@@ -161,6 +164,7 @@ def ingest(
         replay=replay,
         unknown_items=unknown_items,
         same_users=same_users,
+        night=night,
     )
     declared = RowsClient(connection).dataset(dataset)
     declared.check_day(run.day, run.op)
@@ -360,6 +364,7 @@ def begin(client: RowsClient, dataset: str, staged: Staged, run: Run, trial: boo
         replay=run.replay,
         index_base=staged.index_base,
         seen_index=run.seen_index,
+        night=run.night and staged.op == "replace",
     )
     return client.begin_load(dataset, request, trial=trial)
 

@@ -94,6 +94,7 @@ class Receipt(Struct, frozen=True):
     found: int | None = None  # of an erasure's keys, those that had rows; None if not counted
     load: str | None = None  # the id of the load that it is a part of
     buckets: tuple[int, int] = (0, BUCKETS)  # its keys lie from the first up to the second
+    as_of: date | None = None  # of a program's batch, if older exports must leave its rows alone
 
 
 Content = Annotated[str, Meta(pattern=r"\A[0-9a-f]{16,40}\Z")]
@@ -140,6 +141,7 @@ class LoadRequest(LoadSettings, frozen=True, kw_only=True):
     as_of: date | None = None  # without a window, the day of its export
     any_day: bool = False  # it may replace the rows of a later export
     numbered: Annotated[RowNumbers | None, ADDED] = None
+    night: Annotated[bool, ADDED] = False  # it must not follow a load whose id is a later night's
 
 
 class DayLines(Spec, frozen=True, kw_only=True):

@@ -72,7 +72,7 @@ class RowService:
         self._changes = Changes(store, self._shards, self.catalogues)
         self._upgrader = Upgrader(store, self._shards, timing)
         self._intake = Intake(store)
-        self._batches = Batches(store, self._intake)
+        self._batches = Batches(store, self._shards, self._intake)
         self._loads = Loads(store, self._shards, self._intake, timing)
         self.erasing = Erasing(store, self._shards, self._intake, self._batches)
         host.log.table("stub_key", list[bytes], bytes, [], keep_first)  # older logs have it

@@ -130,6 +130,7 @@ class Staged(Struct, frozen=True, array_like=True):
     waiting_width: int = 0
     index: int = 0  # of the entry that staged it
     new_at_us: int = 0  # none of its keys had a row in its day after the change with this stamp
+    checked_us: int = 0  # up to this stamp, it collides with nothing that `guards` protects
 
 
 class OpenLoad(Struct):
@@ -148,12 +149,23 @@ class OpenLoad(Struct):
     held_before: bool = False  # an earlier run of its id was unfinished when this one began
     numbered: RowNumbers | None = None
     collides: bool = False  # another matrix has taken its keys since it began
+    night: bool = False  # as in `LoadRequest`
+    overtaken_us: int = 0  # the log's time when a change last came between its check and its commit
 
     def missing(self) -> list[int]:
         return [number for number in range(self.load.batches) if number not in self.staged]
 
     def buckets_of(self, number: int) -> tuple[int, int]:
         return self.load.bounds[number], self.load.bounds[number + 1]
+
+    def segment(self, number: int) -> tuple[str, Segment]:
+        """A staged batch's file, in the form in which it can be read."""
+        part = self.staged[number]
+        start, stop = (bucket * BUCKET_SLOTS for bucket in self.buckets_of(number))
+        return part.file, Segment(start, stop, stop - start, 0, 0, part.rows, part.entries)
+
+    def checked_until(self, time_us: int) -> dict[int, Staged]:
+        return {number: replace(part, checked_us=time_us) for number, part in self.staged.items()}
 
 
 class Retirement(Struct, frozen=True, array_like=True):
@@ -163,9 +175,11 @@ class Retirement(Struct, frozen=True, array_like=True):
     first_us: int
     last_us: int  # later than the first only if an earlier release loaded it
     from_us: int = FOREVER_US
+    day: date | None = None  # since all days of a history have one stamp
 
     def has_all_of(self, part: Segment) -> bool:
-        return self.first_us == self.last_us == part.first_us == part.last_us
+        one_stamp = self.first_us == self.last_us == part.first_us == part.last_us
+        return one_stamp and self.day == part.day
 
 
 class Writers(Struct):
@@ -176,6 +190,9 @@ class Writers(Struct):
     others_us: int = 0  # the latest change that was not by that load
     added_us: int = 0  # the latest `add`
     full_since_us: int = 0  # the beginning of the latest full load
+    # In a day: the stamps of the last loads that only additions have followed, and that were
+    # additions too. Compaction keeps their rows apart, so that a correction can retire them.
+    apart: list[int] = []
 
     def note(self, load: str, time_us: int) -> None:
         if load != self.last:
@@ -227,7 +244,7 @@ class Ledger(FormerLedger, Struct, dict=True):
     index_bases: list[int] = []  # from which the tables that were loaded number their items
     former_ids: list[str] = []  # of equal declarations that gave way to this one
     apart: bool = False  # it is from before this site joined, and no part of the federation
-    newest_export: date | None = None  # the latest plausible `as_of` that has saved a row
+    newest_export: date | None = None  # the latest plausible `as_of` of a load that saved a row
     forgotten: dict[int, bytearray] = {}
     barred_us: int = 0  # no job may use a cut before this erasure, whose rows are still stored
     asked_cutoff_us: int = 0  # the latest time of day that a job was cut at
@@ -240,6 +257,7 @@ class Ledger(FormerLedger, Struct, dict=True):
     retired: list[Retirement] = []  # oldest first, while their rows may be stored
     bars: list[Bar] = []  # oldest first, and kept for good
     holds: dict[str, dict[str, list[Load]]] = {}  # by label and `Load.name`; see `labels`
+    dated: dict[int, tuple[int, int]] = {}  # by `as_of`'s ordinal: its first and last batch's stamp
 
     @cached_property
     def _spans(self) -> SpanIndex:

@@ -10,7 +10,7 @@ from farspan.rows.api import BUCKETS, Receipt
 from farspan.rows.batch import Op
 from farspan.rows.commands.base import Change, add_file, check_fresh, keep_newest
 from farspan.rows.commands.upkeep import Drop, Forget
-from farspan.rows.state import KEPT_RECEIPTS, File, Ledger, Segment, State
+from farspan.rows.state import FOREVER_US, KEPT_RECEIPTS, File, Ledger, Segment, State
 from farspan.rows.table import exports, forgotten, labels, losses
 from farspan.sitelog.table import Entry
 from farspan.steady import Instant
@@ -86,9 +86,10 @@ class PutBatch(OneBatch):
     bars_seen: int  # that were searched for its keys
     as_of: date | None = None
     dated: bool = False  # see `exports.is_dated`
+    checked_us: int | None = None  # as in `Staged`; up to 0.8.0, its date stood for all keys
 
     def apply(self, state: State, entry: Entry) -> Receipt | None:
-        """None if an erasure, a readmission or an archive has come between."""
+        """None if an erasure, a readmission, an archive or a newer batch has come between."""
         ledger = self.ledger(state)
         if (self.archives_seen, self.bars_seen) != (len(ledger.archives), len(ledger.bars)):
             return None
@@ -96,22 +97,35 @@ class PutBatch(OneBatch):
             return receipt
         state.check_takes(self.replay)
         ledger.check_in_window(self.day, self.today)
-        exports.check_not_late(ledger, self.op, self.as_of, "leave out as_of")
-        check_fresh(state, self.saved.file)
         since_us = self._since_us(ledger)
+        drops_before_us = (since_us or FOREVER_US) if self.full_from else 0
+        exports.check_not_late(ledger, self.op, self.as_of, exports.FOR_BATCH, drops_before_us)
+        if exports.last_newer_us(ledger, self.op, self.as_of) > (self.checked_us or 0):
+            return None
+        check_fresh(state, self.saved.file)
         now_us = self.when.stamp(ledger, entry)
         receipt = replace(
             self.receipt(self.op, entry.index, now_us),
             day=self.day,
             full_since_us=(since_us or now_us) if self.full_from else None,
             sent_digest=self.sent_digest,
+            as_of=self.as_of if self.dated and self.checked_us is not None else None,
         )
         ledger.waiting_width = max(ledger.waiting_width, self.saved.waiting_width)
         enter(ledger, [(add_file(state, self.saved.file), receipt)])
         if self.full_from:
             stop_full_loads(state, ledger, self.day)
-        # Entries that a program adds during the day must not stop the export of the night before.
-        if self.op == "replace" and self.as_of and self.dated and receipt.rows:
+        if receipt.as_of and receipt.rows:
+            exports.note_batch(ledger, receipt.as_of, now_us)
+        if receipt.as_of and self.full_from:  # a full load speaks for the keys that it lacks too
+            exports.note(ledger, receipt.as_of)
+        if (
+            self.checked_us is None
+            and self.op == "replace"
+            and self.as_of
+            and self.dated
+            and receipt.rows
+        ):
             exports.note(ledger, self.as_of)
         note_rows(state, ledger, entry, receipt, receipt.rows, self.members)
         return receipt
@@ -229,6 +243,8 @@ def note_rows(
     ledger.newest = None
     if last.op == "add":
         writers.added_us = last.time_us
+    if last.op != "add" or last.full_since_us:
+        writers.apart = []
     if last.full_since_us:
         writers.full_since_us = max(writers.full_since_us, last.full_since_us)
         ledger.full_loads.append(last)

@@ -38,6 +38,7 @@ class _Begin(Change):
     today: tuple[date, date]  # the earliest and the latest that it can be by the site's clocks
     trial: bool = False  # only find out what would happen
     revised: bool = False  # false in the entries of earlier releases; see `legacy.declared`
+    shares_days: bool = False  # as in `CommitLoad`
 
     def _ledger(self, state: State) -> Ledger:
         ledger, request = state.ledger(self.dataset), self.request
@@ -107,7 +108,7 @@ class _Begin(Change):
         for each in new:
             each.load, each.holds_seal = replace(each.load, seal=label), not self.revised
             ledger.check_in_window(each.load.day, self.today[0])
-            check_may_commit(ledger, each, self.revised)
+            check_may_commit(ledger, each, self.revised, self.shares_days)
             answers[each.load.id] = replace(each.load, missing=each.missing())
         if not self.trial:
             self._open(state, new, running)
@@ -172,7 +173,7 @@ class BeginLoad(_Begin):
         new.dated = exports.is_dated(request.as_of, self.today[1])
         if request.numbered:
             new.load = replace(new.load, row_prefix=request.numbered.prefix)
-        new.any_day, new.numbered = request.any_day, request.numbered
+        new.any_day, new.numbered, new.night = request.any_day, request.numbered, request.night
         (load,) = self._begin(state, entry, request, [new], _committed(ledger, request.id))
         if not (load.committed or self.trial):
             note_rerun(ledger, self.request.id, load.id)
@@ -254,8 +255,12 @@ def _resumes(running: list[OpenLoad], new: list[OpenLoad]) -> bool:
 
 
 def _resumed(running: OpenLoad, new: OpenLoad) -> OpenLoad:
+    """A run that may replace fewer rows than the last must check the staged batches again."""
+    alike = (running.any_day, running.numbered) == (new.any_day, new.numbered)
     return replace(
         running,
+        staged=running.staged if alike else running.checked_until(0),
+        night=new.night,
         load=replace(running.load, index=new.load.index),
         touched_us=new.touched_us,
         any_day=new.any_day,

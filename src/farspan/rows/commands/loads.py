@@ -1,16 +1,17 @@
 """An open load stages its batches, and commits them all under one stamp. So does a history."""
 
 from collections.abc import Mapping, Sequence
+from datetime import date
 
 from msgspec.structs import replace
 
 from farspan.errors import BadInput, Conflict
-from farspan.rows.api import Load, LoadRequest, Receipt, RowNumbers
+from farspan.rows.api import Load, Receipt
 from farspan.rows.commands.base import Change, add_file, check_fresh, keep_newest
 from farspan.rows.commands.batches import Saved, When, enter, note_rows, stop_full_loads
 from farspan.rows.legacy import declared
 from farspan.rows.state import Ledger, OpenLoad, Retirement, Staged, State
-from farspan.rows.table import corrections, exports, labels, losses
+from farspan.rows.table import corrections, exports, guards, labels, losses
 from farspan.sitelog.table import Entry
 
 KEPT_LOADS = 100_000
@@ -23,7 +24,8 @@ class StageBatch(Change):
     number: int
     saved: Saved
     bars_seen: int  # that were searched for its keys
-    new_at_us: int = 0  # as in `Staged`
+    new_at_us: int = 0  # both as in `Staged`
+    checked_us: int = 0
 
     def apply(self, state: State, entry: Entry) -> bool:
         """False if an erasure or a readmission has come between."""
@@ -42,7 +44,9 @@ class StageBatch(Change):
         check_fresh(state, saved.file)
         counts = saved.rows, saved.entries, saved.erased_rows, saved.waiting_width
         file = add_file(state, saved.file)
-        load.staged[self.number] = Staged(file, *counts, entry.index, self.new_at_us)
+        load.staged[self.number] = Staged(
+            file, *counts, entry.index, self.new_at_us, self.checked_us
+        )
         load.touched_us = entry.time_us
         return True
 
@@ -66,12 +70,15 @@ class _Commit(Change):
         entry: Entry,
         days: list[OpenLoad],
         short: Mapping[str, Sequence[int]],
+        shares_days: bool,
         revised: bool = True,
+        checked_us: int | None = None,
+        today: date | None = None,
     ) -> list[Load]:
-        """They all stay open if one lacks batches."""
+        """They all stay open if one lacks batches, or must be checked again."""
         ledger = state.ledger(self.dataset)
         for running in days:
-            check_may_commit(ledger, running, revised)
+            check_may_commit(ledger, running, revised, shares_days)
         for running in days:
             numbers = {part.file: number for number, part in running.staged.items()}
             lost = (numbers[file] for file in losses.unreadable(state, numbers, self.members))
@@ -80,7 +87,8 @@ class _Commit(Change):
                 last_us, parts = ledger.writers_of(running.load.day).last_us, running.staged.items()
                 state.unstage(running, [n for n, part in parts if part.new_at_us < last_us])
             running.touched_us = entry.time_us
-        if any(running.missing() for running in days):
+        overtaken = checked_us is not None and _is_overtaken(ledger, days[0], checked_us, entry)
+        if overtaken or any(running.missing() for running in days):
             return [replace(running.load, missing=running.missing()) for running in days]
         if revised:
             declared.convert_holds(ledger)
@@ -88,10 +96,12 @@ class _Commit(Change):
         loads = [_counted(ledger.open_loads.pop(each.load.id), time_us) for each in days]
         for running, load in zip(days, loads, strict=True):
             self._enter(state, entry, running, load, revised)
+            if shares_days:
+                corrections.keep_apart(ledger, load)
             self._note(ledger, running, load)
             if not revised:
                 declared.end_holds(ledger, running)
-        labels.release(ledger, loads[0].name, loads, time_us)
+        labels.release(ledger, loads[0].name, loads, time_us, today and ledger.first_day(today))
         if label := loads[0].seal:
             labels.seal(ledger, label, time_us)
         return loads
@@ -101,8 +111,11 @@ class _Commit(Change):
     ) -> None:
         """A correction takes the place of its whole day, or else of the newest load's stamp."""
         ledger, since_us = state.ledger(self.dataset), running.since_us if load.full else None
-        if corrections.takes_back(ledger.committed.pop(load.id, None)):
-            if load.day:
+        retires = corrections.retires_addition(ledger, load)
+        if corrections.takes_back(before := ledger.committed.pop(load.id, None)):
+            if before and retires:
+                corrections.retire(ledger, before, load.time_us)
+            elif load.day:
                 since_us = load.time_us
             elif not load.full:
                 assert ledger.newest, "`check_alone` has passed"
@@ -155,6 +168,8 @@ class _Commit(Change):
 class CommitLoad(_Commit):
     short: tuple[int, ...] = ()  # the batches that have lost a copy since they were staged
     revised: bool = False  # false in the entries of earlier releases; see `legacy.declared`
+    shares_days: bool = False  # up to 0.8.0, no load with rows in a shared day could be corrected
+    checked_us: int | None = None  # as in `Staged`, for all batches; None up to 0.8.0
 
     def apply(self, state: State, entry: Entry) -> Load:
         running = find(state.ledger(self.dataset), self.load_id, self.ticket)
@@ -162,16 +177,19 @@ class CommitLoad(_Commit):
             return running
         if history := running.load.history:
             raise BadInput(f"load {self.load_id} is a day of history {history}; commit that")
-        return self._commit(state, entry, [running], {self.load_id: self.short}, self.revised)[0]
+        rules = self.shares_days, self.revised, self.checked_us
+        return self._commit(state, entry, [running], {self.load_id: self.short}, *rules)[0]
 
 
 class CommitHistory(_Commit):
     short: dict[str, tuple[int, ...]]  # as in `CommitLoad`, by the id of each day
+    shares_days: bool = False  # as in `CommitLoad`
+    today: date | None = None  # the earliest that it can be by the site's clocks
 
     def apply(self, state: State, entry: Entry) -> list[Load]:
         ledger, own = state.ledger(self.dataset), (self.load_id, self.ticket)
         if days := [e for e in ledger.open_as(self.load_id) if e.load.ticket == self.ticket]:
-            return self._commit(state, entry, days, self.short)
+            return self._commit(state, entry, days, self.short, self.shares_days, today=self.today)
         if loads := [e for e in ledger.committed.values() if (e.name, e.ticket) == own]:
             return loads
         raise _no_longer_open(ledger, self.load_id)
@@ -244,6 +262,13 @@ def _no_longer_open(ledger: Ledger, load_id: str) -> Conflict:
     )
 
 
+def _is_overtaken(ledger: Ledger, running: OpenLoad, checked_us: int, entry: Entry) -> bool:
+    """Whether a change has followed its check. If so, the next check begins there."""
+    if overtaken := guards.last_change_us(ledger, running) > checked_us:
+        running.staged, running.overtaken_us = running.checked_until(checked_us), entry.time_us
+    return overtaken
+
+
 def _counted(running: OpenLoad, time_us: int) -> Load:
     parts = running.staged.values()
     return replace(
@@ -260,31 +285,16 @@ def _takes_keys_of(done: Load, other: OpenLoad) -> bool:
     its, numbered = other.load, other.numbered
     if not numbered or (done.row_prefix, done.day) != (numbered.prefix, its.day):
         return False
-    return not may_replace(its, numbered, done)
+    return not guards.may_replace(its, numbered, done)
 
 
-def may_replace(matrix: Load | LoadRequest, numbered: RowNumbers, last: Load | None) -> bool:
-    """Whether its caller has said what happens to the rows that the `last` matrix gave its keys."""
-    if numbered.same_users or matrix.full or matrix.op == "add":
-        return True
-    if not last:
-        return False
-    is_next_export = len({last.as_of, matrix.as_of} - {None}) == 2 and numbered.same_users is None
-    return is_next_export or last.id == matrix.id or last.has_lines_of(matrix)
-
-
-def keys_collide(dataset: str) -> Conflict:
-    return Conflict(
-        f"a matrix's keys are its row numbers, and dataset {dataset} already has rows with those "
-        "keys; to replace them, pass --same-users, or if these are other users, give them a "
-        "--key-prefix of their own"
-    )
-
-
-def check_may_commit(ledger: Ledger, running: OpenLoad, revised: bool) -> None:
+def check_may_commit(ledger: Ledger, running: OpenLoad, revised: bool, shares_days: bool) -> None:
     """It is asked at the beginning too, so that nobody sends a load in vain."""
-    (corrections.check_alone if revised else declared.check_alone)(ledger, running)
+    load = running.load
+    if not (shares_days and corrections.retires_addition(ledger, load)):
+        (corrections.check_alone if revised else declared.check_alone)(ledger, running)
     if running.collides:
-        raise keys_collide(ledger.dataset.name)
+        raise guards.keys_collide(ledger.dataset.name)
     if not running.any_day:
-        exports.check_not_late(ledger, running.load.op, running.load.as_of, "pass --any-day")
+        drops_before_us = running.since_us if load.full else 0
+        exports.check_not_late(ledger, load.op, load.as_of, exports.FOR_LOAD, drops_before_us)

@@ -156,9 +156,13 @@ def scan_days(runs: Runs, cutoff_us: int) -> tuple[Words, Offsets, int]:
         raise Unavailable("a stored row runs past the end of its page")
     slots[:count].sort()
     found = found.take(slots[:count].astype(np.uint32))
-    if periods := [(each.first_us, each.last_us) for each in runs.retired]:
+    for day in {each.day for each in runs.retired}:
+        periods = [(each.first_us, each.last_us) for each in runs.retired if each.day == day]
         at = found & records.OFFSET
-        found = found[(words[at + FLAGS] & records.ERASE > 0) | ~stamped_in(words, at, periods)]
+        ended = stamped_in(words, at, periods) & (words[at + FLAGS] & records.ERASE == 0)
+        if day:
+            ended &= days[found >> records.DAY_SHIFT] == day.toordinal()
+        found = found[~ended]
     records.order_versions(words, found)
     return words, found, len(days)
 

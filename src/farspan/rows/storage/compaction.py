@@ -138,7 +138,8 @@ class Compactor:
         inputs = Counter(s.day for s in ledger.segments.values() if s.first_us <= goal[0])
         plans, unread = [], retention.unread(state, ledger)
         apart = [each for each in [*ledger.retired, ledger.newest] if each and each not in unread]
-        undo_us = min((each.first_us - 1 for each in apart if each.from_us > goal[1]), default=-1)
+        undone = (each for each in apart if each.from_us > goal[1] and not each.day)
+        undo_us = min((each.first_us - 1 for each in undone), default=-1)
         for day in [*sorted(filter(None, inputs)), None]:
             fences = [*state.fences(dataset.name), *_load_fences(ledger, day, apart)]
             periods = retention.periods_in_use(state, ledger, day)
@@ -304,7 +305,9 @@ def _load_fences(ledger: Ledger, day: date | None, apart: list[Retirement]) -> l
         e.since_us for e in ledger.open_loads.values() if e.load.full and e.load.day == day
     ]
     fences = [start_us - 1 for start_us in starts_us]
-    for each in apart:
+    for stamp_us in ledger.writers_of(day).apart:
+        fences += [stamp_us - 1, stamp_us]
+    for each in (each for each in apart if each.day == day):
         erased_us = (purge.time_us for purge in ledger.purges.values())
         fences += [each.first_us - 1, each.last_us]
         fences += [us for us in erased_us if each.first_us < us < each.last_us]

@@ -5,7 +5,9 @@ from itertools import takewhile
 
 from farspan.errors import Conflict
 from farspan.rows.api import Load, id_of_day
-from farspan.rows.state import Ledger, OpenLoad
+from farspan.rows.state import Ledger, OpenLoad, Retirement
+
+KEPT_APART = 8  # additions to a day; each costs a record for every user that it has
 
 
 def days_of(ledger: Ledger, history: str, today: tuple[date, date]) -> list[Load]:
@@ -53,6 +55,36 @@ def check_alone(ledger: Ledger, running: OpenLoad) -> None:
         raise refusal(ledger, load, f"other loads or batches have rows in {load.day} too")
     if before and not load.day and (why := _why_not(ledger, before, load)):
         raise refusal(ledger, load, why)
+
+
+def retires_addition(ledger: Ledger, load: Load) -> bool:
+    """Whether it corrects an addition to a shared day, whose rows can still be told from others.
+
+    A sum has no order, so it then makes no difference that its own rows come last.
+    """
+    before = ledger.committed.get(load.id)
+    if not (load.day and before and before.rows and before.op == load.op == "add"):
+        return False
+    # A load without a checksum may be of an early release, with a stamp for each batch.
+    since_us = max(ledger.horizon_us + 1, ledger.writers_of(load.day).full_since_us)
+    unfolded = before.checksum and before.time_us >= since_us
+    return _shares_day(ledger, load) and bool(
+        before.time_us in ledger.writers_of(load.day).apart
+        or (unfolded and _only_added_to(ledger, load.day, before.time_us))
+    )
+
+
+def retire(ledger: Ledger, addition: Load, time_us: int) -> None:
+    writers, stamp_us = ledger.writers_of(addition.day), addition.time_us
+    ledger.retired.append(Retirement(addition.id, stamp_us, stamp_us, time_us, addition.day))
+    writers.apart = [each for each in writers.apart if each != stamp_us]
+    writers.note(addition.id, time_us)  # the day has changed, even if no row comes in its place
+
+
+def keep_apart(ledger: Ledger, load: Load) -> None:
+    if load.day and load.rows and load.op == "add":
+        writers = ledger.writers_of(load.day)
+        writers.apart = [*writers.apart, load.time_us][-KEPT_APART:]
 
 
 def needs_new_keys(ledger: Ledger, running: OpenLoad) -> bool:

@@ -63,10 +63,10 @@ def _check_loads(ledger: Ledger) -> None:
         assert 0 < load.time_us <= max(1, ledger.clock_us), "a committed load has its stamp"
         assert not load.missing, "that is only for answers"
     spans = [*ledger.retired, *filter(None, [ledger.newest])]
-    assert not (spans and ledger.dataset.window_days), "a day is corrected as a whole"
+    assert all(bool(each.day) == bool(ledger.dataset.window_days) for each in spans)
     assert all(each.first_us <= each.last_us < each.from_us for each in spans)
     assert all(each.from_us <= ledger.clock_us for each in ledger.retired), "by a commit"
-    assert all(a.from_us <= b.first_us for a, b in pairwise(spans)), "one stands at a time"
+    assert all(a.day or a.from_us <= b.first_us for a, b in pairwise(spans)), "one stands at a time"
     if newest := ledger.newest:
         writers = ledger.writers_of(None)
         assert newest.from_us == FOREVER_US, "it is not retired yet"

@@ -5,6 +5,7 @@ and both move the label's time. So a load that is dropped, in whatever way, free
 """
 
 from collections.abc import Sequence
+from datetime import date
 
 from msgspec.structs import replace
 
@@ -38,11 +39,19 @@ def held_by(ledger: Ledger, name: str) -> list[str]:
     return [label for label, holds in ledger.holds.items() if name in holds]
 
 
-def release(ledger: Ledger, name: str, done: Sequence[Load], time_us: int) -> None:
-    """End the holds of that id, and of the loads that its commit has made needless."""
+def release(
+    ledger: Ledger, name: str, done: Sequence[Load], time_us: int, first_day: date | None = None
+) -> None:
+    """End the holds of that id, and of the loads that its commit has made needless.
+
+    A history's rerun lacks the days that have left the window, which begins on `first_day`.
+    """
     by_day = {load.day: load for load in done}
     for label, holds in list(ledger.holds.items()):
-        for holder, loads in list(holds.items()):
+        for holder, days in list(holds.items()):
+            loads = [
+                each for each in days if (each.day or date.min) >= (first_day or date.min)
+            ] or days
             if holder == name or all(_stands_for(ledger, by_day.get(e.day), e) for e in loads):
                 del holds[holder]
                 if label in ledger.seals:

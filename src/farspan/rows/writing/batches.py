@@ -2,19 +2,25 @@
 
 from datetime import date
 
+from farspan.concurrency import wait_at_most
 from farspan.rows.api import Dataset, Receipt
 from farspan.rows.batch import Batch
 from farspan.rows.commands.batches import PutBatch
+from farspan.rows.reading.shards import Shards
 from farspan.rows.state import FOREVER_US
 from farspan.rows.storage.store import Store
-from farspan.rows.table import exports, forgotten
+from farspan.rows.table import exports, forgotten, guards
 from farspan.rows.writing import archives
+from farspan.rows.writing.collisions import Collisions
 from farspan.rows.writing.intake import ATTEMPTS, Intake, Sifter, crowded
 from farspan.sitelog.clock import DATING_US
 
+GIVE_WAY_US = 2_000_000
+
 
 class Batches:
-    def __init__(self, store: Store, intake: Intake) -> None:
+    def __init__(self, store: Store, shards: Shards, intake: Intake) -> None:
+        self._collisions = Collisions(store, shards)
         self._store = store
         self._intake = intake
 
@@ -32,6 +38,7 @@ class Batches:
         store, intake, name = self._store, self._intake, dataset.name
         today, latest = await intake.today.for_load(name, day, DATING_US)
         sifter, stored = Sifter(store, batch, day or as_of), None
+        export_day = None if day else as_of
         for _ in range(ATTEMPTS):
             archives_seen = await archives.bring_back(
                 store, name, {batch_id, full_from or batch_id}
@@ -44,6 +51,13 @@ class Batches:
             if kept is not stored:
                 sent_digest = await intake.digest_of(batch) if kept.erased_rows else None
                 saved, stored = await intake.save(kept), kept
+            await self._give_way(name)
+            guarded = guards.of_export(
+                store.state.ledger(name), batch.op, export_day, exports.FOR_BATCH
+            )
+            checked_us = await self._collisions.check_keys(
+                name, day, kept.batch.keys, [] if trace else guarded
+            )
             put = PutBatch(
                 name,
                 dataset.generation,
@@ -59,12 +73,23 @@ class Batches:
                 members=sorted(store.host.log.members()) if full_from else [],
                 archives_seen=archives_seen,
                 bars_seen=len(bars),
-                as_of=None if day else as_of,
+                as_of=export_day,
+                checked_us=checked_us,
                 dated=exports.is_dated(as_of, latest),
             )
             if receipt := await intake.enter(put, Receipt):
                 return receipt
         raise crowded(name)
+
+    async def _give_way(self, dataset: str) -> None:
+        """Let a load commit that batches have overtaken, or a stream of them would stop it."""
+        store = self._store
+
+        def is_clear() -> bool:
+            loads, now_us = store.state.ledger(dataset).open_loads.values(), store.host.now_us()
+            return all(abs(now_us - each.overtaken_us) > GIVE_WAY_US for each in loads)
+
+        await wait_at_most(store.host.log.until(is_clear), GIVE_WAY_US / 1e6)
 
     async def repeated(
         self,

@@ -1,16 +1,27 @@
-"""Looks up the keys of loads that must not change the rows of others."""
+"""Looks up the keys of loads and batches that must not change the rows of others.
+
+Each search returns the stamp up to which it has seen all changes. The site log commits nothing
+that a later change may collide with.
+"""
 
 from datetime import date
+from functools import partial
 
 import numpy as np
 
-from farspan.rows.api import LoadRequest, RowNumbers
-from farspan.rows.commands.loads import RefuseCorrection, keys_collide, may_replace
-from farspan.rows.reading.shards import Shards
-from farspan.rows.segments.segment import hash_keys
-from farspan.rows.state import FOREVER_US, Ledger, OpenLoad, Segment, State
+from farspan.errors import Unavailable
+from farspan.rows.api import LoadRequest
+from farspan.rows.commands.loads import RefuseCorrection
+from farspan.rows.reading.shards import Shards, split, stored_bytes
+from farspan.rows.segments import segment
+from farspan.rows.segments.records import SLOTS, STAMP, Offsets, longs
+from farspan.rows.segments.segment import Runs
+from farspan.rows.segments.versions import Hashes, Versions
+from farspan.rows.spans import SpanIndex
+from farspan.rows.state import FOREVER_US, OpenLoad, Segment, State
 from farspan.rows.storage.store import Store
-from farspan.rows.table import corrections, retention
+from farspan.rows.table import corrections, guards, retention
+from farspan.rows.table.guards import Guard
 from farspan.rows.texts import Texts
 from farspan.specs import Cut
 
@@ -19,24 +30,25 @@ PROBED_ROWS = 128  # from a matrix's start, as many spread over all of it, and i
 
 class Collisions:
     def __init__(self, store: Store, shards: Shards) -> None:
-        self._store, self._shards = store, shards
+        self._store, self._shards, self._io = store, shards, store.host.io
 
-    async def check_matrix(self, dataset: str, request: LoadRequest) -> None:
-        """Raise Conflict if its row numbers have rows, unless those are known to be its users'.
-
-        Two matrices always share their first keys, so it reads a few pages and not the dataset.
-        """
-        numbered = request.numbered
-        if not numbered or may_replace(request, numbered, None):
+    async def check_request(self, dataset: str, request: LoadRequest) -> None:
+        """Refuse most loads that collide before they begin. Matrices share their first keys."""
+        if not (request.numbered or request.night):
             return
         await self._store.host.log.sync()
-        if _is_declared(self._store.state.ledger(dataset), request, numbered):
+        ledger = self._store.state.ledger(dataset)
+        own = ledger.committed.get(request.id or "")
+        if own and (own.has_lines_of(request) or not request.correct):  # its id decides
             return
-        rows = range(numbered.rows)
-        numbers = {*rows[:PROBED_ROWS], *rows[:: len(rows) // PROBED_ROWS + 1], rows[-1]}
-        keys = Texts.of([f"{numbered.prefix}{number}" for number in numbers])
-        if await self._have_rows(dataset, request.day, keys):
-            raise keys_collide(dataset)
+        if request.night and request.id:
+            guards.check_night(ledger, request.id)
+        if numbered := request.numbered:
+            rows = range(numbered.rows)
+            numbers = {*rows[:PROBED_ROWS], *rows[:: len(rows) // PROBED_ROWS + 1], rows[-1]}
+            keys = Texts.of([f"{numbered.prefix}{number}" for number in numbers])
+            guarded = guards.of_matrix(ledger, request, numbered)
+            await self.check_keys(dataset, request.day, keys, guarded)
 
     async def check_correction(self, dataset: str, running: OpenLoad, keys: Texts) -> int:
         """Drop the load if it needs new keys, and these are not. Returns `Staged.new_at_us`."""
@@ -44,39 +56,108 @@ class Collisions:
         if not corrections.needs_new_keys(ledger, running):
             return 0
         last_us = ledger.writers_of(load.day).last_us
-        if len(keys) and await self._have_rows(dataset, load.day, keys):
+        why = f"other loads or batches have rows of its users in {load.day}"
+        guard = Guard(corrections.refusal(ledger, load, why))
+        if await self._collide(dataset, load.day, keys, guard):
             await self._store.table.propose(RefuseCorrection(dataset, load.id, load.ticket))
-            why = f"other loads or batches have rows of its users in {load.day}"
-            raise corrections.refusal(ledger, load, why)
+            raise guard.refusal
         return last_us
 
-    async def _have_rows(self, dataset: str, day: date | None, keys: Texts) -> bool:
-        """Whether any of the keys has one in that day."""
-        hashes = await self._store.host.io(lambda: np.unique(hash_keys(keys)))
-        low, high = int(hashes[0]) >> 32, (int(hashes[-1]) >> 32) + 1
-        now = Cut(dataset, 0, FOREVER_US, 0)
+    async def check_keys(
+        self, dataset: str, day: date | None, keys: Texts, guarded: list[Guard]
+    ) -> int:
+        """Raise the refusal of a guard that protects one of the keys."""
+        seen_us = self._store.state.ledger(dataset).clock_us
+        for guard in guarded:
+            if await self._collide(dataset, day, keys, guard):
+                raise guard.refusal
+        return seen_us
 
-        def of_the_day(state: State, start: int, stop: int) -> dict[str, Segment]:
-            files = retention.segments_of(state.ledger(dataset), now, start, stop)
-            return {file: part for file, part in files.items() if part.day in (day, None)}
+    async def check_staged(self, dataset: str, running: OpenLoad) -> int:
+        """Like `check_keys`, for what was saved since the load's batches were checked."""
+        state, day = self._store.state, running.load.day
+        seen_us = (ledger := state.ledger(dataset)).clock_us
+        if running.night:
+            guards.check_night(ledger, running.load.id)
+        staged, index = dict(map(running.segment, running.staged)), SpanIndex()
+        checked_us = min((part.checked_us for part in running.staged.values()), default=seen_us)
+        for guard in guards.of_load(ledger, running):
+            since_us = max(checked_us + 1, _first_us(guard))
+            files = _files(dataset, day, since_us, state, 0, SLOTS)
+            size_bytes = stored_bytes(state, files, 0, SLOTS)
+            for slots in split(0, SLOTS, size_bytes, self._shards.part_bytes):
+                hashes = await self._protected(dataset, day, guard, since_us, slots)
+                for file, part in index.overlapping(staged, *slots).items():
+                    try:
+                        if await has_any(self._shards, hashes, file, part):
+                            raise guard.refusal
+                    except Unavailable:
+                        if file in self._store.state.files:  # else the commit asks for it again
+                            raise
+        return seen_us
 
-        parts = await self._shards.versions_in(now, low, high, hashes, of_the_day)
-        return any(len(part.rows) for part in parts)
+    async def _collide(self, dataset: str, day: date | None, keys: Texts, guard: Guard) -> bool:
+        if not len(hashes := await self._io(_hashes, keys, guard)):
+            return False
+        slots = int(hashes[0]) >> 32, (int(hashes[-1]) >> 32) + 1
+        return len(await self._protected(dataset, day, guard, _first_us(guard), slots, hashes)) > 0
+
+    async def _protected(
+        self,
+        dataset: str,
+        day: date | None,
+        guard: Guard,
+        since_us: int,
+        slots: tuple[int, int],
+        only: Hashes | None = None,
+    ) -> Hashes:
+        """Of the keys in some slots that have a protected record from a stamp on."""
+        now, select = Cut(dataset, 0, FOREVER_US, 0), partial(_files, dataset, day, since_us)
+        parts = await self._shards.versions_in(now, *slots, only, select, since_us)
+        own = await self._io(lambda: np.unique(np.concatenate(list(map(_stamps, parts)))))
+        inside = (own[(first <= own) & (own <= last)] for first, last in guard.periods())
+        stamps = {stamp for each in inside for stamp in each.tolist()}
+        stamps.difference_update(guard.exempt(min(stamps, default=FOREVER_US)))
+
+        def keys_of(part: Versions) -> Texts:
+            rows = np.repeat(np.arange(len(part.rows)), part.rows["records"])
+            return part.keys().take(np.unique(rows[np.isin(_stamps(part), list(stamps))]))
+
+        return await self._io(lambda: _hashes(Texts.join(list(map(keys_of, parts))), guard))
 
 
-def _is_declared(ledger: Ledger, request: LoadRequest, numbered: RowNumbers) -> bool:
-    """Whether a matrix's id decides what happens, or it may follow the last one with its keys."""
-    own = ledger.committed.get(request.id or "")
-    if own and (own.has_lines_of(request) or not request.correct):
-        return True
-    if own and own.row_prefix not in (None, numbered.prefix):
+async def has_any(shards: Shards, hashes: Hashes, file: str, part: Segment) -> bool:
+    """Whether a staged file has a key with one of these hashes, which ascend."""
+    ends = np.array([part.start << 32, (part.stop << 32) - 1], np.uint64)
+    own = hashes[hashes.searchsorted(ends[0]) : hashes.searchsorted(ends[1], "right")]
+    if not len(own):
         return False
-    for load in reversed(ledger.committed.values()):
-        if load.rows and load.day == request.day:
-            has_keys = load.row_prefix == numbered.prefix
-            # Earlier releases recorded neither a checksum nor a prefix.
-            if (has_keys or not load.checksum) and may_replace(request, numbered, load):
-                return True
-            if has_keys or load.full:
-                break
-    return False
+
+    def search(runs: Runs) -> bool:
+        return bool(np.isin(longs(*segment.scan(runs, FOREVER_US)), own).any())
+
+    return await shards.process({file: part}, int(own[0]) >> 32, (int(own[-1]) >> 32) + 1, search)
+
+
+def _files(
+    dataset: str, day: date | None, since_us: int, state: State, start: int, stop: int
+) -> dict[str, Segment]:
+    now = Cut(dataset, 0, FOREVER_US, 0)
+    files = retention.segments_of(state.ledger(dataset), now, start, stop).items()
+    return {
+        file: part for file, part in files if part.day in (day, None) and part.last_us >= since_us
+    }
+
+
+def _first_us(guard: Guard) -> int:
+    return min((first_us for first_us, _ in guard.periods()), default=FOREVER_US)
+
+
+def _stamps(part: Versions) -> Offsets:
+    return longs(part.words, part.records + STAMP).astype(np.int64)
+
+
+def _hashes(keys: Texts, guard: Guard) -> Hashes:
+    """Of those of the keys that the guard is for."""
+    hashes = segment.hash_keys(keys)
+    return np.unique(hashes[list(map(guard.has_key, keys))] if guard.has_key else hashes)

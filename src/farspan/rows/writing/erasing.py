@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from copy import copy
 from datetime import date
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -19,15 +20,16 @@ from farspan.rows.commands.erasing import Erase, Keys, Readmit
 from farspan.rows.legacy.upgrade import id_for_repeat
 from farspan.rows.reading.shards import Shards, split, stored_bytes
 from farspan.rows.segments import segment
-from farspan.rows.segments.records import SLOTS, longs
+from farspan.rows.segments.records import SLOTS
 from farspan.rows.segments.segment import Runs
 from farspan.rows.segments.versions import versions_at
 from farspan.rows.spans import SpanIndex
-from farspan.rows.state import BUCKET_SLOTS, FOREVER_US, Bar, OpenLoad, Segment
+from farspan.rows.state import FOREVER_US, Bar
 from farspan.rows.storage.store import Store
 from farspan.rows.table import erasures, retention
 from farspan.rows.writing import archives
 from farspan.rows.writing.batches import Batches
+from farspan.rows.writing.collisions import has_any
 from farspan.rows.writing.intake import ATTEMPTS, Intake, Kept, crowded
 from farspan.specs import Cut
 
@@ -145,30 +147,15 @@ class Erasing:
 
         Without this search, a steady stream of erasures would send a load's batches back for ever.
         """
-        index, slots = self._host.log.applied_index, (hashes >> np.uint64(32)).astype(np.int64)
+        index, search = self._host.log.applied_index, partial(has_any, self._shards, hashes)
         near = keys.near(self._store.state.ledger(dataset))
-        files = dict(_staged(load, number) for load, numbers in near for number in numbers)
-
-        def has_any(runs: Runs) -> bool:
-            return bool(np.isin(longs(*segment.scan(runs, FOREVER_US)), hashes).any())
-
-        async def search(file: str, part: Segment) -> bool:
-            own = slots[slice(*slots.searchsorted([part.start, part.stop]))]
-            start, stop = (int(own[0]), int(own[-1]) + 1) if len(own) else (0, 0)
-            return start < stop and await self._shards.process({file: part}, start, stop, has_any)
-
+        files = dict(load.segment(number) for load, numbers in near for number in numbers)
         with suppress(Unavailable, Refused, TimeoutError):
             async with asyncio.timeout(SEARCH_S):
                 if len(files) <= SEARCHED_FILES:
                     found = await together(search(*each) for each in files.items())
                     return index, [file for file, has in zip(files, found, strict=True) if has]
         return 0, []
-
-
-def _staged(load: OpenLoad, number: int) -> tuple[str, Segment]:
-    part = load.staged[number]
-    start, stop = (bucket * BUCKET_SLOTS for bucket in load.buckets_of(number))
-    return part.file, Segment(start, stop, stop - start, 0, 0, part.rows, part.entries)
 
 
 def _hashes_of(batch: Batch) -> Hashes:

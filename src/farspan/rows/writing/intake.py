@@ -150,4 +150,4 @@ class Intake:
 
 def crowded(dataset: str) -> Unavailable:
     """For a batch that has used up its attempts."""
-    return Unavailable(f"erasures of dataset {dataset} keep coming between; try again")
+    return Unavailable(f"erasures or batches of dataset {dataset} keep coming between; try again")

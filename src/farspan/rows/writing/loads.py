@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 from contextlib import suppress
+from datetime import date
 
 from msgspec.structs import replace
 
@@ -17,12 +18,13 @@ from farspan.rows.reading.shards import Shards
 from farspan.rows.segments import segment
 from farspan.rows.state import OpenLoad
 from farspan.rows.storage.store import Store
-from farspan.rows.table import losses
+from farspan.rows.table import guards, losses
 from farspan.rows.timing import Timing
 from farspan.rows.writing.collisions import Collisions
 from farspan.rows.writing.intake import ATTEMPTS, Buckets, Intake, Sifter, crowded
 
 LISTED_LOADS = 10_000
+RULES = {"revised": True, "shares_days": True}  # which the entries of earlier releases lack
 
 
 class Loads:
@@ -38,12 +40,10 @@ class Loads:
         self, dataset: str, request: LoadRequest, generation: int | None, trial: bool
     ) -> Load:
         today = await self._intake.today.for_load(dataset, request.day)
-        await self._collisions.check_matrix(dataset, request)
+        await self._collisions.check_request(dataset, request)
         ticket = secrets.token_hex(8)
-        begin = BeginLoad(dataset, generation, request, ticket, today, trial, revised=True)
+        begin = BeginLoad(dataset, generation, request, ticket, today, trial, **RULES)
         load = await self._store.table.propose(begin, Load)
-        # Another matrix may have committed between the look and the entry. Later ones see this.
-        await self._collisions.check_matrix(dataset, request)
         return self._with_lost(dataset, [load])[0]
 
     async def begin_history(
@@ -52,8 +52,10 @@ class Loads:
         days = [each.day for each in request.days]
         await self._intake.today.for_load(dataset, max(days, default=None))
         today = await self._intake.today.for_load(dataset, min(days, default=None))
+        await self._host.log.sync()
+        request = _after_midnight(request, self._store.state.ledger(dataset).first_day(today[0]))
         ticket = secrets.token_hex(8)
-        begin = BeginHistory(dataset, generation, request, ticket, today, trial, revised=True)
+        begin = BeginHistory(dataset, generation, request, ticket, today, trial, **RULES)
         return self._with_lost(dataset, await self._store.table.propose(begin, list[Load]))
 
     async def stage(
@@ -80,22 +82,41 @@ class Loads:
         for _ in range(ATTEMPTS):
             bars = list(self._store.state.ledger(dataset).bars)
             if (kept := await sifter.kept(bars)) is not stored:
+                guarded = guards.of_load(self._store.state.ledger(dataset), found)
+                keys = kept.batch.keys
+                checked_us = await self._collisions.check_keys(dataset, load.day, keys, guarded)
                 saved, stored = await self._intake.save(kept, buckets), kept
-            stage = StageBatch(dataset, load_id, ticket, number, saved, len(bars), new_at_us)
+            stage = StageBatch(
+                dataset, load_id, ticket, number, saved, len(bars), new_at_us, checked_us
+            )
             if await self._intake.enter(stage, bool):
                 return
         raise crowded(dataset)
 
     async def commit(self, dataset: str, load_id: str, ticket: str) -> Load:
-        when, members, short = await self._before_commit(dataset, ticket)
-        commit = CommitLoad(dataset, load_id, ticket, when, members, short.get(load_id, ()), True)
-        load = await self._store.table.propose(commit, Load)
-        failpoint("rows.after_commit")
-        return load
+        """The last check of a large load may outlast a request. The retry then finds its result."""
+        return await asyncio.shield(self._commit(dataset, load_id, ticket))
+
+    async def _commit(self, dataset: str, load_id: str, ticket: str) -> Load:
+        for _ in range(ATTEMPTS):
+            await self._host.log.sync()
+            found = find(self._store.state.ledger(dataset), load_id, ticket)
+            if isinstance(found, Load):
+                return found
+            checked_us = await self._collisions.check_staged(dataset, found)
+            when, members, short = await self._before_commit(dataset, ticket)
+            named = dataset, load_id, ticket, when, members, short.get(load_id, ())
+            commit = CommitLoad(*named, revised=True, shares_days=True, checked_us=checked_us)
+            load = await self._store.table.propose(commit, Load)
+            failpoint("rows.after_commit")
+            if load.committed or load.missing:
+                return load
+        raise crowded(dataset)
 
     async def commit_history(self, dataset: str, history: str, ticket: str) -> list[Load]:
+        today, _ = await self._intake.today.for_load(dataset, None)
         found = await self._before_commit(dataset, ticket)
-        commit = CommitHistory(dataset, history, ticket, *found)
+        commit = CommitHistory(dataset, history, ticket, *found, shares_days=True, today=today)
         loads = await self._store.table.propose(commit, list[Load])
         failpoint("rows.after_commit")
         return loads
@@ -173,6 +194,14 @@ class Loads:
                 with suppress(Unavailable):
                     await store.reserves.release_where_full()
                     await store.table.propose(DropIdleLoads(idle_us))
+
+
+def _after_midnight(request: HistoryRequest, first_day: date | None) -> HistoryRequest:
+    """Without its oldest day, if that has just left the window and is not its only one."""
+    if not first_day or (first_day - request.first_day).days != 1:
+        return request
+    days = [each for each in request.days if each.day != request.first_day]
+    return replace(request, days=days, first_day=first_day) if days else request
 
 
 def _check_keys(batch: Batch, buckets: Buckets) -> None:
