@@ -8,17 +8,18 @@ from farspan.errors import Conflict, NotOwnerYet, NotReady
 from farspan.jobs import retiring
 from farspan.jobs import site as site_services
 from farspan.jobs.api import SiteChange
-from farspan.jobs.catch_up import CatchingUp
+from farspan.jobs.catch_up import STANDING, CatchingUp
 from farspan.jobs.commands import Spare
 from farspan.jobs.protocol import VersionName
 from farspan.jobs.state import Jobs
 from farspan.jobs.transitions import apply
 from farspan.sitelog.table import Entry
+from farspan.specs import ModelSpec
 from tests.backup.staged import backups, resume, wipe
 from tests.backup.test_recovery import hold_copies, lose_all
 from tests.jobs.stage import COLUMNS, SITES, on_stage
 from tests.jobs.test_lost_erasures import remembered
-from tests.jobs.test_pasts import ADD_C, commit_and_close, configure, declare
+from tests.jobs.test_pasts import ADD_C, commit_and_close, configure, declare, run
 from tests.jobs.test_site_changes import retire
 from tests.support.site import eventually
 
@@ -189,3 +190,61 @@ async def test_no_site_retires_before_it_has_said_which_versions_it_has(stage, m
     await eventually(lambda: stage.table("b").unasked)
     with pytest.raises(NotReady, match="the list of the versions at site c"):
         await consent_to_retire(stage, "c")
+
+
+@pytest.mark.parametrize("retired", [True, False])
+@on_stage()
+async def test_a_restored_site_takes_new_declarations_only_from_a_member(stage, retired):
+    await commit_and_close(stage, "j")
+    await stage.back_up("b")
+    await stage.stop("a")
+    if retired:
+        await retire(stage, "a", heir="c")
+    await asyncio.gather(stage.stop("b"), stage.stop("c"))
+    await stage.start("a")
+    await stage.rows["a"].create_dataset("d", columns=COLUMNS + 1)
+    await stage.rows["a"].create_dataset("new", columns=COLUMNS)
+    await stage.jobs["a"].create_model(ModelSpec(name="new", dataset="d", k=2))
+    await stage.lose("b")
+    await eventually(lambda: stage.table("b").unasked == ["c"])
+    assert (await stage.versions["b"].open("m")).manifest.version == 1
+    await stage.start("c")
+    await eventually(lambda: not stage.table("b").unasked, 60)
+    await resume(stage, "b")
+    widths = {dataset.name: dataset.columns for dataset in stage.services("b").rows.datasets()}
+    assert widths == ({"d": COLUMNS} if retired else {"d": COLUMNS + 1, "new": COLUMNS})
+    assert ("new" in stage.table("b").models) != retired
+
+
+@on_stage()
+async def test_repeating_an_old_retirement_gives_up_no_witness(stage, store, monkeypatch):
+    await found_without_c(stage, monkeypatch)
+    await backups(stage, "a").back_up(store)
+    await add_c(stage, monkeypatch)
+    await retire(stage, "b", heir="a")
+    await asyncio.gather(stage.stop("b"), stage.stop("c"))
+    await stage.lose("a")
+    await backups(stage, "a").restore(store)
+    await stage.operator["a"].consent(ADD_C)
+    await stage.operator["a"].consent(SiteChange(action="retire", sites=("b",), heir="a"))
+    assert stage.table("a").membership.sites == ("a", "c")
+    await stage.start("c")
+    assert not (await resume(stage, "a"))[0].settlement.lost_erasures
+
+
+@on_stage()
+async def test_a_site_that_is_still_copying_the_latest_version_vouches_for_none(stage, monkeypatch):
+    await found_without_c(stage, monkeypatch)
+    await run(stage, "j", "a")
+    await eventually(lambda: not stage.table("a").open)
+    opened = hold_copies(monkeypatch)
+    await add_c(stage, monkeypatch)
+
+    async def is_behind():
+        leader = stage.cluster["b"].services[await stage.cluster["b"].leader()]
+        return (await leader.border.call("c", STANDING, None)).recovering
+
+    assert await is_behind()
+    opened.set()
+    await eventually(lambda: not stage.table("c").wanted)
+    assert not await is_behind()

@@ -1,10 +1,13 @@
 """Two faults in one job refund nothing to a site that was a message ahead of the others."""
 
+import asyncio
+
 import pytest
 
 from farspan.errors import NotReady
 from farspan.failpoints import Faults, arm
 from farspan.jobs.api import Resume
+from farspan.jobs.runner import JobRunner
 from tests.exposure.test_unfinished import all_closed, resume
 from tests.jobs.stage import SITES, on_stage
 from tests.support.site import eventually
@@ -67,3 +70,38 @@ async def test_a_site_that_is_lost_with_the_home_gets_nothing_back(stage):
     await stage.operator["b"].resume(Resume(rows="lost", accept_lost_erasures=True))
     await all_closed(stage)
     assert stage.spent("b") >= 3 + first - 1e-9
+
+
+@on_stage()
+async def test_a_site_whose_clocks_jump_as_it_hears_of_the_job_gets_nothing_back(
+    stage, monkeypatch
+):
+    await back_up(stage, "b")
+    first, _ = await send_alone(stage, "b")
+    follow = JobRunner._follow
+
+    async def after_a_jump(runner, *arguments):
+        await eventually(lambda: runner._site.state.history.losses)
+        arm(Faults(levels={"clock.offset_s": 600}))
+        return await follow(runner, *arguments)
+
+    monkeypatch.setattr(JobRunner, "_follow", after_a_jump)
+    await stage.lose("b")
+    await eventually(lambda: stage.table("b").find("night"))
+    await resume(stage, "b")
+    await all_closed(stage)
+    assert stage.spent("b") >= 3 + first - 1e-9
+
+
+@pytest.mark.parametrize("lost", ["ab", "abc"])
+@on_stage()
+async def test_a_total_is_incomplete_once_no_site_has_witnessed_the_last_jobs(stage, lost):
+    stage.script.pays = True
+    await stage.commit("first")
+    await all_closed(stage)
+    for step in stage.back_up, stage.stop, stage.lose:
+        await asyncio.gather(*map(step, lost))
+    await eventually(lambda: all(stage.table("a").history.heard_from(s).losses for s in lost[1:]))
+    await resume(stage, "a")
+    total = stage.services("a").jobs.site.engine.budget.standing("d").total
+    assert total.complete == (lost == "ab")

@@ -42,6 +42,7 @@ class CatchingUp:
         self._site = site
         self._erasures = erasures
         self._copying = asyncio.Lock()  # so that only one site sends each catalogue
+        self._partly_heard: set[str] = set()  # sites of which it has left out some declarations
         site.serve(STANDING, self._standing)
         site.serve(INVENTORY, self._inventory)
         site.serve(EXPOSURE, lambda peer, _request: site.engine.budget.testify(peer))
@@ -53,7 +54,19 @@ class CatchingUp:
         site = self._site
         copying = repair.keep_copying(site, lambda: list(site.state.wanted.items()), self._fetch)
         sparing = repair.keep_copying(site, self._kept_once, self._fetch_spare)
-        await together([*map(self._keep_asking, site.host.config.peers), copying, sparing])
+        if site.state.unasked and site.state.history.open_loss():  # an earlier leader may have
+            self._partly_heard.update(set(site.peers).difference(site.state.unasked))
+        asking = map(self._keep_asking, site.host.config.peers)
+        await together([*asking, copying, sparing, self._keep_completing()])
+
+    async def _keep_completing(self) -> None:
+        site = self._site
+        while True:
+            await site.host.log.until(lambda: self._partly_heard and not site.doubts_members())
+            heard = set(self._partly_heard)
+            if again := heard.intersection(site.peers):
+                await site.propose(Ask(sorted(again.union(site.state.unasked))))
+            self._partly_heard -= heard
 
     async def _keep_asking(self, peer: str) -> None:
         site, pause_s = self._site, RETRY_S
@@ -92,13 +105,17 @@ class CatchingUp:
         await site.host.log.sync()
         site.check_not_in_doubt()
         history = site.state.history
-        return Standing(history.told_to(peer), bool(history.open_loss()), site.is_empty())
+        behind = site.state.wanted or (site.state.unasked and not site.versions.model_ids())
+        return Standing(history.told_to(peer), bool(history.open_loss() or behind), site.is_empty())
 
     async def _ask(self, peer: str) -> None:
         site, askings = self._site, self._site.state.askings
         await site.hand_over()
         standing = await self._standing_of(peer)
         inventory = await site.border.call(peer, INVENTORY, None)
+        if site.doubts_members() and (proven := await self._proven(peer, inventory)) != inventory:
+            inventory = proven
+            self._partly_heard.add(peer)
         for dataset in inventory.datasets:
             for step in (self._copy_dataset, self._align):
                 try:
@@ -122,6 +139,26 @@ class CatchingUp:
         await site.trade_choices(peer)
         await site.propose(CatchUp(peer, inventory, askings, site.name, True, whole=True))
         failpoint("jobs.after_catch_up")
+
+    async def _proven(self, peer: str, inventory: Inventory) -> Inventory:
+        """What no retired site can have added: this site's own, and what the versions rest on."""
+        site, columns = self._site, dict[str, int]()
+        models = [
+            m for m in inventory.models if m.home == site.name or m.spec.name in inventory.latest
+        ]
+        for model in models:
+            if latest := inventory.latest.get(name := model.spec.name):
+                manifest = await site.border.call(
+                    peer, repair.MANIFEST, (name, latest.number, model.id)
+                )
+                dataset = model.spec.dataset
+                columns[dataset] = max(manifest.solution.columns, columns.get(dataset, 0))
+        datasets = [
+            d if d.owner == site.name else replace(d, columns=min(d.columns, columns[d.name]))
+            for d in inventory.datasets
+            if d.owner == site.name or d.name in columns
+        ]
+        return replace(inventory, models=models, datasets=datasets)
 
     def _may_have_committed(self, job: Job) -> bool:
         """Unknown to this site, and with no word of it to come from its home."""

@@ -152,6 +152,7 @@ class Follow(Struct, tag=True):
     now_us: int
     cutoff_us: int | None = None  # counts if the job is new; at most the entry's own time
     accepted: Instant | None = None
+    before_start: bool = False  # of the leader's process, by steady clocks, as any lost job was
 
 
 class Reopen(Struct, tag=True):

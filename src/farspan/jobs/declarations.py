@@ -34,7 +34,7 @@ class Declarations:
     def __init__(self, site: SiteServices, runner: JobRunner) -> None:
         self._site = site
         self._runner = runner
-        site.serve(DATASET, site.rows.adopt)
+        site.serve(DATASET, self._adopt_dataset)
         site.serve(MODEL, self._adopt_model)
         site.host.log.while_leader("jobs.declare", self._spread)
 
@@ -167,11 +167,16 @@ class Declarations:
         )
         return Delivery(theirs.columns if same else min(stop, theirs.columns))
 
+    async def _adopt_dataset(self, peer: str, piece: bytes) -> Dataset:
+        self._site.check_takes_declarations()
+        return await self._site.rows.adopt(peer, piece)
+
     async def _adopt_model(self, peer: str, model: Model) -> Capacity | None:
         """Also connect to every site, so that the model's first job finds the links measured."""
         if model.home != peer:
             raise Forbidden(f"site {peer} cannot declare a model whose home is {model.home}")
         site = self._site
+        site.check_takes_declarations()
         await site.propose(Declare(model))
         await race(site.border.warm(), asyncio.sleep(WARM_S))
         dataset = model.spec.dataset

@@ -74,6 +74,14 @@ class History(Struct):
         unsettled = [x for x in self.losses if not x.settlement and x.dataset in ("", dataset)]
         return min(unsettled, key=lambda loss: loss.since_us, default=None)
 
+    def is_lost_with(self, peers: list[str]) -> bool:
+        """Whether this site and all of these have gone back in time, and none has resumed."""
+        sites = [self.losses, *(self.heard_from(peer).losses for peer in peers)]
+        return all(
+            any(not x.settlement and (x.since_us or x.witness != x.site) for x in losses)
+            for losses in sites
+        )
+
     def has_checked(self, peer: str) -> bool:
         """Whether a site has compared its memory with this one's, since that was restored."""
         return not self.restored_us or self.told_to(peer).confirmed.time_us > self.restored_us

@@ -123,9 +123,14 @@ def _lost_witnesses(site: SiteServices) -> Iterator[tuple[str, str]]:
     state, witnesses = site.state, site.state.recovery.witnesses
     yield from ((peer, "wiped") for peer, remembers in witnesses.items() if not remembers)
     unsettled = [x.found_us for x in state.history.losses if not (x.settlement or x.dataset)]
+    records = [each for view in state.membership.heard.values() for each in view.changes]
     for agreed in state.membership.changes if unsettled else ():
-        own = (each.time_us for each in agreed.consents if each.by.endswith(f"@{site.name}"))
-        if agreed.change.action == "retire" and max(own, default=0) >= min(unsettled):
+        # Another site's record shows it if the consent only repeats one from before the loss.
+        given = (
+            c for each in (agreed, *records) if each.change == agreed.change for c in each.consents
+        )
+        own = (each.time_us for each in given if each.by.endswith(f"@{site.name}"))
+        if agreed.change.action == "retire" and min(own, default=0) >= min(unsettled):
             yield from ((peer, "retired") for peer in agreed.change.sites if peer not in witnesses)
 
 

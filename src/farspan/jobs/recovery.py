@@ -15,7 +15,7 @@ class Standing(Struct, frozen=True):
     """What a site says of its own past, to one that catches up with it."""
 
     told: Told  # to the site that asks, which so sees a loss that this one has yet to find
-    recovering: bool
+    recovering: bool  # or, like a site that was just added, it has yet to copy a latest version
     empty: bool  # it may yet be restored from a backup
 
 

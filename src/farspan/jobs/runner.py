@@ -38,6 +38,7 @@ class JobRunner:
 
     def __init__(self, site: SiteServices) -> None:
         self._site = site
+        self._started_us = site.host.steady().us
         self._history = HistorySync(site)
         self._calendar = Calendar(site)
         Statements(site)
@@ -102,6 +103,8 @@ class JobRunner:
             raise Forbidden(f"site {home} is not the home of job {name}")
         self.start_new_jobs()
         job, age_us, cutoff_us = site.state.find(name), timing.age_us, None
+        if job is None and directive.definition.model_name not in site.state.models:
+            site.check_takes_declarations()
         if job is None and directive.outcome is None:
             if (submitted := _placed(timing, heard)) is None:
                 return Answer(heard, None)
@@ -111,7 +114,8 @@ class JobRunner:
         if job is None or job.directive(site.name) != directive:
             failpoint("jobs.before_follow")
             accepted = heard.before(age_us)
-            await site.propose(Follow(site.name, directive, age_us, now_us, cutoff_us, accepted))
+            timed = age_us, now_us, cutoff_us, accepted, accepted.us < self._started_us
+            await site.propose(Follow(site.name, directive, *timed))
             failpoint("jobs.after_follow")
             self.start_new_jobs()
         if participant := self.participants.get(name):

@@ -190,6 +190,14 @@ class SiteServices:
             return []
         return [peer for peer in heard if not membership.would_retire(peer)]
 
+    def doubts_members(self) -> bool:
+        """Whether it has lost its past, and so may take a retired site for a member."""
+        return bool(self.state.history.open_loss() or self.may_be_restored()) and not self.vouched()
+
+    def check_takes_declarations(self) -> None:
+        if self.doubts_members():
+            raise Unavailable(f"site {self.name} was restored, and has yet to hear from most sites")
+
     async def ask_leader(
         self, method: Method[Request, Answer], request: Request, timeout_s: float = LEADER_TIMEOUT_S
     ) -> Answer:

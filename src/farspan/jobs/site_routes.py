@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from farspan.concurrency import wait_at_most
 from farspan.errors import BadInput, Conflict, NotReady
+from farspan.exposure.books import Witnessed
 from farspan.jobs import lost_erasures
 from farspan.jobs.agreement import disputes
 from farspan.jobs.api import Consent, Resume, SiteChange, Sites
@@ -146,8 +147,16 @@ class SiteRoutes:
             await site.propose(Forfeit(site.name, refuses=False))
         for dataset, first_day in first_days.items():
             await site.rows.store.table.propose(Revive(dataset, first_day - timedelta(1)))
+        await self._note_unwitnessed_exposure()
         dormant = lost_erasures.dormant(site)
         await site.propose(Settle(settlement, last_changes_us, askings=askings, dormant=dormant))
+
+    async def _note_unwitnessed_exposure(self) -> None:
+        """If every site has lost its past, the totals must say that they may lack some jobs."""
+        site, budget = self._site, self._site.engine.budget
+        if site.state.history.is_lost_with(site.peers):
+            unknown = Witnessed({}, 0, 0.0, complete=False)
+            await budget.recover({each.name: unknown for each in site.rows.datasets()})
 
     def _uncopied(self) -> str:
         """The latest versions that a site with a loss lacks, in words."""

@@ -398,7 +398,8 @@ def _follow(state: Jobs, command: Follow, entry: Entry) -> None:
             allowances={},
             accepted=command.accepted,
             outcome=state.refusal(definition.dataset),
-            forgotten=_lost_since(state, command.now_us - command.age_us, command.now_us),
+            forgotten=bool(command.before_start and state.history.open_loss())
+            or _lost_since(state, command.now_us - command.age_us, command.now_us),
         )
     elif job.outcome is None and state.is_homeless(job):
         return  # the sites may have told each other that none has a commit
