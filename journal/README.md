@@ -347,6 +347,9 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A wiped site went unnoticed if it met the others while they were empty](bug-empty-sites-vouched-for-each-other.md)
 - [Four faults in pruning, making and choosing backups](bug-pruning-and-choosing-backups.md)
 - [A retired site could take the last copy of a version along](bug-retiring-takes-versions-along.md)
+- [A restored site believed the wrong sites](bug-a-restored-site-s-sources.md)
+- [A recovering site guessed whether an erasure was a repeat](bug-repeat-or-new-erasure.md)
+- [Two ways in which a restore hid exposure](bug-unwitnessed-exposure.md)
 
 </details>
 

@@ -37,7 +37,5 @@ For the cases that this leaves, a site that has ever had a loss asks again whene
 
 - An erasure, a load or exposure of which no surviving disk and no backup has any trace: the site's last second, its time cut off, or all sites going back together. The state after the restore is bit for bit that of a site which never had it.
   Acknowledging erasures only once another site has the note would close the first two, but a cut-off site could then erase nobody.
-- Without a note of a lost readmission, the site cannot know that an erasure which was sent before its repeat is newer. It applies them in the order in which they come.
-- Without ids, the repeat of an erasure and a new request for exactly the same keys are the same message. One for each lost erasure counts as its repeat, and any further one as new.
-  So a new request that is sent in place of the repeat is overruled, and a repeat that is sent twice keeps a readmitted user out. An independent test showed both. Only a flag on every repeat could tell them apart, and existing replay scripts have none.
+- Nothing in an erasure without its old id shows whether it is a repeat, so [the site asks](bug-repeat-or-new-erasure.md).
 - A node that is cut off cannot learn of a deletion or a revocation. It could only stop serving, and readers are promised that it does not.

@@ -8,11 +8,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from farspan.errors import Conflict
 from farspan.jobs.erasure_order import Replay, lost_of, merged, notes_of, woven
 from farspan.jobs.recovery import Recovery
 from farspan.rows.state import Bar
 from farspan.rows.table.erasures import barred, marks_of
-from farspan.rows.writing.erasing import _keys, _overruled
+from farspan.rows.writing.erasing import keys_of
+from farspan.rows.writing.readmitting import Placing, placed
 
 DAYS = date(2026, 1, 2), date(2026, 1, 3)
 KEYS = np.arange(1, 6, dtype=np.uint64) << np.uint64(40)
@@ -26,15 +28,18 @@ class Site:
         return Replay(merged(self.recovery.owed.get("d", {}).values()), self.bars)
 
     def recall(self, source, notes):
+        self.back_at = next(self.clock)
         self.recovery.owe("d", source, lost_of(notes, self.bars, self.recovery.settled))
 
-    def send(self, name, hashes, day):
+    def send(self, name, hashes, day, **placing):
         if all(bar.id != name for bar in self.bars):
-            keys, overruling, replay = _keys(hashes, self.bars * bool(day), day), [], self.replay()
-            if day and replay.knows(keys.digest):
-                keys, overruling = _overruled(keys, self.bars, replay.erasures_after(keys.digest))
+            keys, overruling, repeats = keys_of(hashes, self.bars * bool(day), day), (), {}
+            if day and self.recovery.owed:
+                order = self.replay().order_of(name, keys.digest, self.back_at)
+                keys, overruling, repeats = placed(name, keys, self.bars, order, Placing(**placing))
             for bar in Bar(0, name, keys.digest, keys.marks, day, keys.count), *overruling:
                 self.bars.append(replace(bar, time_us=next(self.clock)))
+            self.bars = [replace(b, repeats=repeats.get(b.id, b.repeats)) for b in self.bars]
 
     def outcome(self):
         return [barred(marks_of(KEYS), self.bars, day).tolist() for day in DAYS]
@@ -94,10 +99,71 @@ def test_repeating_the_records_in_their_order_is_enough_after_every_loss(seed):
             records = list(requests.values())
             site.send(*draw(rng, requests, [None]))
             for request in records:
-                if not lazy or request[0] in (note.id for note in site.replay().due()):
+                if not lazy or request[0] in (note.id for note in site.replay().listed()):
                     site.send(*request)
             assert not site.replay().due() and site.outcome() == truth(requests)
             site.recovery.settle()
+
+
+class Operator:
+    """Has records of the requests, and answers the site's questions truly."""
+
+    def __init__(self, rng, ids):
+        self.rng, self.ids, self.site = rng, ids, Site()
+        self.records, self.number_of, self.questions = {}, {}, 0
+
+    def request(self, days=(None, None, *DAYS)):
+        hashes, day = KEYS[self.rng.choice([[0], [1], [0, 1]])], self.rng.choice(days)
+        name = self._new_id(day)
+        self.records[name] = name, hashes, day
+        self.send(len(self.records) - 1, name)
+
+    def send(self, number, name=None):
+        old_id, hashes, day = list(self.records.values())[number]
+        name = name or (old_id if self.ids == "old" else self._new_id(day))
+        self.number_of[name] = number
+        try:
+            self.site.send(name, hashes, day)
+        except Conflict as question:
+            self.questions += 1
+            asked = str(question).partition("after erasure ")[2].partition(";")[0].split(", ")
+            after = {each for each in asked if self.number_of[each] < number}
+            self.site.send(name, hashes, day, after=after, before=set(asked) - after)
+
+    def _new_id(self, day):
+        return (
+            f"{'erase' if self.ids == 'none' and not day else 'id'}-{self.rng.getrandbits(64):016x}"
+        )
+
+
+@pytest.mark.parametrize("ids", ["old", "other", "none"])
+@pytest.mark.parametrize("habit", ["records", "records with retries", "list"])
+def test_no_id_and_no_retry_changes_the_outcome(ids, habit):
+    for seed in range(200):
+        operator = Operator(rng := random.Random(seed), ids)
+        site, witness = operator.site, []
+        for _ in range(kept := rng.randrange(3)):
+            operator.request()
+        backup = list(site.bars)
+        for _ in range(2):
+            for _ in range(3):
+                operator.request()
+            witness, lost = woven(witness, None, notes_of(site.bars)), len(operator.records)
+            site.bars, site.recovery = list(backup), Recovery()
+            site.recall("witness", witness)
+            if rng.random() < 0.5:
+                operator.request([None])
+            if habit == "list":
+                for _ in range(2 * lost):
+                    for note in list(site.replay().listed())[:1]:
+                        operator.send(operator.number_of[note.id], note.id)
+            else:
+                for number in range(kept, lost):
+                    for _ in range(1 if habit == "records" else rng.choice([1, 2])):
+                        operator.send(number)
+            assert not site.replay().due() and site.outcome() == truth(operator.records), seed
+            site.recovery.settle()
+        assert not (operator.questions and (ids == "old" or habit == "list")), seed
 
 
 def test_telling_drops_no_note_and_moves_only_those_that_are_out_of_order():

@@ -70,7 +70,7 @@ async def test_a_readmission_must_be_repeated_in_its_place(stage):
         await lose(stage)
         await rows.erase("d", ["u"])
         await rows.erase("d", ["u", "v"], batch_id="again")
-        with pytest.raises(Conflict, match=f"d: readmission back of 1 key from {DAY}"):
+        with pytest.raises(Conflict, match=f"its repeat; readmission back of 1 key from {DAY}"):
             await resume(stage)
         assert (await rows.readmit("d", ["u"], DAY)).overruled == 1
     await resume(stage)
@@ -193,7 +193,9 @@ async def test_a_new_erasure_of_the_same_keys_is_not_taken_for_a_repeat(stage):
     await told(stage, 2)
     await lose(stage)
     await rows.erase("d", ["u"], batch_id="second-request")
-    await rows.readmit("d", ["u"], DAY, "back")
+    with pytest.raises(Conflict, match="before or after erasure second-request;"):
+        await rows.readmit("d", ["u"], DAY, "back")
+    await rows.readmit("d", ["u"], DAY, "back", before="second-request")
     await resume(stage)
     assert (await stage.put("b", "u", as_of=DAY)).erased_rows == 1
 

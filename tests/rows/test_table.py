@@ -172,7 +172,7 @@ class Run:
         keys, bars = self.some_keys(2), self.ledger.bars
         staged = [p.file for load in self.ledger.open_loads.values() for p in load.staged.values()]
         search = (self.index, [file for file in staged if keys & self.keys_in[file]])
-        listed = erasing._keys(np.array(sorted(keys), np.uint64), bars, None)
+        listed = erasing.keys_of(np.array(sorted(keys), np.uint64), bars, None)
         batch = "d", 0, f"erasure{self.index}", self.saved(set()), WHEN
         search = self.random.choice([search, (0, [])])
         assert self.enter(Erase(*batch, listed, 0, 0, None, 0, len(bars), *search))
@@ -182,7 +182,7 @@ class Run:
 
     def readmit(self):
         keys, bars, day = self.some_keys(6), self.ledger.bars, self.random.choice(DAYS)
-        listed = erasing._keys(np.array(sorted(keys), np.uint64), bars, day)
+        listed = erasing.keys_of(np.array(sorted(keys), np.uint64), bars, day)
         done = self.enter(Readmit("d", 0, f"back{self.index}", day, listed, len(bars)))
         assert done.found == len(keys & self.erased.keys())
         self.erased |= dict.fromkeys(keys & self.erased.keys(), day)

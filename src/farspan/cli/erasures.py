@@ -96,6 +96,13 @@ def readmit(
     readmission_id: Annotated[
         str | None, Option("--id", help="Name the readmission, so that a repeat finds the first.")
     ] = None,
+    after: Annotated[
+        list[str] | None, Option(metavar="ID", help="After a restore: an erasure that is older.")
+    ] = None,
+    before: Annotated[
+        list[str] | None,
+        Option(metavar="ID", help="After a restore: an erasure that is newer."),
+    ] = None,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -106,7 +113,8 @@ def readmit(
     from farspan.client.rows import RowsClient
 
     client = RowsClient(connect(profile))
-    done = client.readmit(dataset, _keys(keys or [], keys_file), from_day, readmission_id)
+    named = dataset, _keys(keys or [], keys_file), from_day, readmission_id
+    done = client.readmit(*named, after=after or (), before=before or ())
     lines = [f"{dataset}: readmitted {done.found:,} of {done.keys:,} keys from {done.from_day} on"]
     if done.overruled:
         lines.append(f"{done.overruled:,} stay erased, since they were erased again later")

@@ -270,11 +270,23 @@ class RowsClient:
         return receipts
 
     def readmit(
-        self, dataset: str, keys: TextsLike, from_day: date | str, readmission_id: str | None = None
+        self,
+        dataset: str,
+        keys: TextsLike,
+        from_day: date | str,
+        readmission_id: str | None = None,
+        *,
+        after: str | Sequence[str] = (),
+        before: str | Sequence[str] = (),
     ) -> Readmission:
-        """Let erased keys into loads whose `day` or `as_of` is `from_day` or later."""
+        """Let erased keys into loads whose `day` or `as_of` is `from_day` or later.
+
+        A recovering site may ask which erasures this first came `after`, and which `before`.
+        """
         path = url("datasets", dataset, "readmissions", readmission_id or random_id("readmit"))
-        query = {"from_day": as_day(from_day, "the day to readmit from")}
+        query: dict[str, object] = {"from_day": as_day(from_day, "the day to readmit from")}
+        for side, ids in ("after", after), ("before", before):
+            query[side] = (ids if isinstance(ids, str) else ",".join(ids)) or None
         return self._call("PUT", path, Readmission, body=Batch.erasing(keys).encode(), query=query)
 
     def expire(self, dataset: str, through: date | str) -> Holdings:

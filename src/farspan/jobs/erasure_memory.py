@@ -59,7 +59,7 @@ class ErasureMemory:
         log = site.host.log
         self._table = log.table("erasure_notes", Memory, Change, Memory(), apply)
         log.table("erasure_days", Any, Any, None, lambda *_: None)  # of releases up to 0.4.0
-        site.rows.erasing.newer_than = lambda *asked: lost_erasures.newer_than(site, *asked)
+        site.rows.readmitting.order_of = lambda *asked: lost_erasures.order_of(site, *asked)
         site.rows.erasing.may_be_behind = self._may_be_behind
         node_keys.serve(site.host)
         site.serve(TELL, self._hear)
@@ -215,7 +215,7 @@ class ErasureMemory:
         """During a loss, only the new erasures: repeats may still be in the wrong order."""
         site, bars = self._site, ledger.bars[: self._covered(ledger, peer)]
         if loss := site.state.history.open_loss():
-            newer = Replay(lost_erasures.owed(site, ledger.dataset.name), bars).erasures_after()
+            newer = Replay(lost_erasures.owed(site, ledger.dataset.name), bars).new_erasures()
             since_us = site.state.history.restored_us or loss.found_us
             return [Note.of(bar) for bar in newer if bar.marks and bar.time_us > since_us]
         return erasure_order.notes_of(bars)

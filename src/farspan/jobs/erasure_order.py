@@ -19,6 +19,7 @@ from msgspec import Struct
 
 from farspan.rows.state import Bar
 from farspan.rows.table.erasures import unpacked
+from farspan.rows.writing.readmitting import Order, Rival
 
 NOTE_BYTES = 128  # every note is padded to this
 SEALED_BYTES = NOTE_BYTES + 16
@@ -39,13 +40,18 @@ class Note(Struct, frozen=True, array_like=True, omit_defaults=True):
 
     @classmethod
     def of(cls, bar: Bar, idle: bool = False, overrules: bool = False) -> "Note":
-        digest, short_id = bar.digest[:_DIGEST_LENGTH], bar.id[:_ID_LENGTH]
+        digest, short_id = bar.digest[:_DIGEST_LENGTH], (bar.repeats or bar.id)[:_ID_LENGTH]
         return cls(bar.time_us, digest, short_id, bar.keys, bar.from_day, idle, overrules)
 
     @property
     def request(self) -> tuple[str, str]:
         """The same for a repeat under its old id."""
         return self.id, self.digest
+
+    @property
+    def entry(self) -> tuple[int, str]:
+        """The same before and after an erasure has taken the id of the one that it repeats."""
+        return self.time_us, self.digest
 
     @property
     def readable(self) -> bool:
@@ -111,8 +117,8 @@ def merged(losts: Iterable[Lost]) -> Lost:
     some = [lost for lost in losts if lost.notes]
     places: dict[tuple[str, str], tuple[int, Note]] = {}
     readmission = -1  # the place of the last that was made or repeated
-    notes = heapq.merge(*(lost.notes for lost in some), key=lambda note: note.time_us)
-    for place, note in enumerate(dict.fromkeys(notes)):
+    notes = list(heapq.merge(*(lost.notes for lost in some), key=lambda note: note.time_us))
+    for place, note in enumerate(_under_first_ids(notes)):
         first, _ = places.setdefault(note.request, (place, note))
         if note.from_day:
             readmission = first
@@ -122,43 +128,143 @@ def merged(losts: Iterable[Lost]) -> Lost:
     return Lost(after_us, [note for _, note in sorted(places.values())])
 
 
+def _under_first_ids(notes: list[Note]) -> list[Note]:
+    """One note of each entry. That of a repeat under another id may have been told twice."""
+    first_us = {n.request: n.time_us for n in sorted(notes, key=lambda n: n.time_us, reverse=True)}
+    chosen: dict[tuple[int, str], Note] = {}
+    for note in notes:
+        chosen[note.entry] = min(
+            chosen.get(note.entry, note), note, key=lambda n: first_us[n.request]
+        )
+    return list(chosen.values())
+
+
 class Replay:
     """How far the site's own steps have come to stand for the `merged` ones.
 
-    Only its id tells the repeat of an erasure from a new request for the same keys.
+    Only its id tells the repeat of an erasure from a new request for the same keys. One without
+    an id stands in for one lost erasure that had none. About any other, the operator is asked.
     """
 
     def __init__(self, lost: Lost, bars: Sequence[Bar]) -> None:
-        self._notes = lost.notes
-        self._last = {note.digest: place for place, note in enumerate(lost.notes) if not note.idle}
-        pairs = zip(notes_of(bars), (bar for bar in bars if bar.digest), strict=True)
+        pairs = list(zip(notes_of(bars), (bar for bar in bars if bar.digest), strict=True))
         own = [(note, bar) for note, bar in pairs if not note.overrules]
-        places = {note.request: place for place, note in enumerate(lost.notes)}
+        ids = {note.entry: note.id for note, _ in own}
+        self._notes = notes = [
+            note for note in lost.notes if ids.get(note.entry, note.id) == note.id
+        ]
+        # The notes from here on only show what this site has told since the loss.
+        self._end = max(
+            (at + 1 for at, note in enumerate(notes) if note.entry not in ids), default=0
+        )
+        lost_us = notes[self._end - 1].time_us if self._end else 0
+        self._last = {note.digest: place for place, note in enumerate(notes) if not note.idle}
+        self._overruling = {bar.id for note, bar in pairs if note.overrules}
+        self._named = {note.request for note, bar in own if not bar.repeats}
+        places = {note.request: place for place, note in enumerate(notes)}
         held, nameless = {note.request for note, _ in own}, defaultdict[str, list[int]](list)
-        for place, note in enumerate(lost.notes):
+        for place, note in enumerate(notes):
             if _DRAWN_ID.fullmatch(note.id) and note.request not in held:
                 nameless[note.digest].append(place)
         self._sent: list[tuple[int, str, Bar]] = []  # each with its place in the order, and digest
+        self._loose: list[tuple[int, str, Bar]] = []  # the erasures among them with no lost id
         for note, bar in own:
             if note.request in places:
                 place = places[note.request]
             elif bar.time_us <= lost.after_us:
                 continue
-            elif _DRAWN_ID.fullmatch(note.id) and nameless[note.digest]:
-                place = nameless[note.digest].pop()
+            elif _DRAWN_ID.fullmatch(note.id) and self._awaits(note.digest, nameless[note.digest]):
+                nameless[note.digest].remove(place := self._next_of(nameless[note.digest]))
             else:
                 place = len(places)
                 if note.from_day:
                     place = self._last.get(note.digest, place)
             self._sent.append((place, note.digest, bar))
+            renamed = bar.repeats and _DRAWN_ID.fullmatch(bar.id) and bar.time_us > lost_us
+            if not note.from_day and (place >= self._end or note.request not in places or renamed):
+                self._loose.append(self._sent[-1])
+        self._twins = defaultdict[str, list[int]](list)  # by digest, the places of lost erasures
+        for place, note in enumerate(notes[: self._end]):
+            self._twins[note.digest].append(place)
+
+    def _awaits(self, digest: str, places: list[int]) -> bool:
+        return bool(places) and (places[-1] > self._reached() or not self._without_id(digest))
+
+    def _next_of(self, places: list[int]) -> int:
+        """The last of the equal erasures that come next, between two readmissions."""
+        reached = self._reached()
+        first = min((place for place in places if place > reached), default=places[-1])
+        ends = (at for at in self._last.values() if at > first and self._notes[at].from_day)
+        end = min(ends, default=len(self._notes))
+        return max(place for place in places if place < end)
+
+    def _reached(self) -> int:
+        """The place of the latest readmission that the site has."""
+        return max((at for at, _, bar in self._sent if bar.from_day and at < self._end), default=-1)
 
     def knows(self, digest: str) -> bool:
         return digest[:_DIGEST_LENGTH] in self._last
 
-    def erasures_after(self, digest: str | None = None) -> list[Bar]:
-        """The site's own that were asked for after a known step, by default after all of them."""
-        after = self._last[digest[:_DIGEST_LENGTH]] if digest else len(self._notes) - 1
-        return [bar for place, _, bar in self._sent if place > after and not bar.from_day]
+    def new_erasures(self) -> list[Bar]:
+        """The site's own that were asked for after all known steps, as far as it can tell."""
+        return [bar for place, _, bar in self._loose if place >= len(self._notes)]
+
+    def order_of(self, readmission_id: str, digest: str, since_us: int) -> Order:
+        """Of a readmission, at a site that came back at that time."""
+        if not self.knows(digest):
+            unnoted = (bar for place, _, bar in self._loose if place >= self._end)
+            return Order([Rival(bar, "unnoted") for bar in unnoted if bar.time_us > since_us])
+        at = self._last[digest[:_DIGEST_LENGTH]]
+        request = readmission_id[:_ID_LENGTH], self._notes[at].digest
+        named = [place for place, note in enumerate(self._notes) if note.request == request]
+        decides = min(named, default=at) >= at  # or else an equal one follows
+        equal, sent = self._twins[request[1]] or [at], {place for place, _, _ in self._sent}
+        original = next((place for place in equal if place >= at and place not in sent), equal[-1])
+        return Order(self._rivals(at, decides), "" if named else self._notes[original].id)
+
+    def _rivals(self, at: int, decides: bool) -> list[Rival]:
+        later = [bar for place, _, bar in self._sent if place > at and not bar.from_day]
+        rivals = {bar.time_us: Rival(bar, "newer") for bar in later}
+        for place, keys, bar in self._loose if decides else ():
+            twins = [twin for twin in self._twins[keys] if twin < at]
+            if place < at:
+                doubted = self._without_id(keys) > 1 or bar.id in self._overruling
+                doubted &= twins == self._twins[keys]  # or else the keys are erased later anyway
+                rivals[bar.time_us] = Rival(
+                    bar, "either" if doubted else "older", self._notes[place].id
+                )
+            elif twins and twins == self._twins[keys]:
+                doubted = self._may_repeat(bar, last := self._notes[twins[-1]])
+                rivals[bar.time_us] = Rival(bar, "either" if doubted else "newer", last.id)
+        return list(rivals.values())
+
+    def _without_id(self, digest: str) -> int:
+        """How many erasures of these keys have come without an id since the loss."""
+        loose = (bar for _, keys, bar in self._loose if keys == digest)
+        return sum(bool(_DRAWN_ID.fullmatch(bar.id)) for bar in loose)
+
+    def _may_repeat(self, bar: Bar, lost: Note) -> bool:
+        """Whether an erasure may be the repeat of a lost one with its keys and another id."""
+        stood_in = any(keys == lost.digest and at < self._end for at, keys, _ in self._loose)
+        unrepeated = _DRAWN_ID.fullmatch(bar.id) or not stood_in
+        return bool(unrepeated) and lost.request not in self._named
+
+    def listed(self) -> dict[Note, str]:
+        """The `due` steps, and the erasures that may have been repeated, each with that one's id.
+
+        Whoever sends only what is listed must not let a new erasure pass for a repeat.
+        """
+        due = set(self.due())
+        steps = {at: "" for at, note in enumerate(self._notes) if note in due}
+        first = self._reached()
+        last = max((at for at in steps if self._notes[at].from_day), default=0)
+        for _, digest, bar in self._loose:
+            for twin in (twins := self._twins[digest]):
+                lost, matters = self._notes[twin], first < twin and twins[-1] < last
+                counts = twin == twins[-1] or all(map(_DRAWN_ID.fullmatch, (lost.id, bar.id)))
+                if matters and counts and self._may_repeat(bar, lost):
+                    steps.setdefault(twin, bar.id)
+        return {self._notes[at]: steps[at] for at in sorted(steps)}
 
     def due(self) -> list[Note]:
         """What the site must still send, in this order. Of equal steps, only the last is needed.

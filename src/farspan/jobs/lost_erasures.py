@@ -11,6 +11,7 @@ from farspan.jobs.commands import Owe
 from farspan.jobs.erasure_order import Lost, Note, Replay
 from farspan.jobs.site import RETRY_S, SETTLING_S, SiteServices
 from farspan.rows.state import Bar, State
+from farspan.rows.writing.readmitting import Order
 
 NAMED = 10  # in a message
 _ACCEPTING = "`farspan site resume --accept-lost-erasures` lets erased users come back."
@@ -81,17 +82,18 @@ async def keep_waking(site: SiteServices) -> None:
             await asyncio.sleep(RETRY_S)
 
 
-async def newer_than(site: SiteServices, name: str, digest: str, bars: list[Bar]) -> list[Bar]:
-    """If the readmission of this digest repeats a lost one: the erasures that came after that."""
+async def order_of(
+    site: SiteServices, name: str, readmission_id: str, digest: str, bars: list[Bar]
+) -> Order:
+    """The erasures that may have come after the readmission of this digest, if that was lost."""
     if not (loss := site.state.history.open_loss()):
-        return []
+        return Order([])
     since_us = min(site.state.history.restored_us or loss.found_us, site.started()[0])
     if any(bar.time_us > since_us and not bar.from_day for bar in bars):
         await wait_at_most(site.host.log.until(lambda: not site.state.unasked), SETTLING_S)
         if not Replay(owed(site, name), []).knows(digest):
             site.state.check_caught_up()
-    replay = Replay(owed(site, name), bars)
-    return replay.erasures_after(digest) if replay.knows(digest) else []
+    return Replay(owed(site, name), bars).order_of(readmission_id, digest, since_us)
 
 
 def missing(site: SiteServices) -> Iterator[Finding]:
@@ -100,7 +102,7 @@ def missing(site: SiteServices) -> Iterator[Finding]:
         return
     for name in sorted(set(map(name_of, site.state.recovery.owed))):
         bars = bars_of(site.rows.store.state, name)
-        if notes := Replay(owed(site, name), bars).due():
+        if notes := Replay(owed(site, name), bars).listed():
             yield Finding(
                 "site",
                 f"dataset {name}",
@@ -134,13 +136,14 @@ def _lost_witnesses(site: SiteServices) -> Iterator[tuple[str, str]]:
             yield from ((peer, "retired") for peer in agreed.change.sites if peer not in witnesses)
 
 
-def _listed(notes: list[Note]) -> str:
+def _listed(notes: dict[Note, str]) -> str:
     def words(note: Note) -> str:
         if not note.readable:
             return "one whose note no key of these nodes opens"
         kind, day = ("readmission", f" from {note.from_day}") if note.from_day else ("erasure", "")
         keys = f"{note.keys} key{'s' * (note.keys != 1)}"
-        return f"{kind} {note.id} of {keys}{day}, made at {iso_time(note.time_us)}"
+        unless = f", unless {notes[note]} was its repeat" if notes[note] else ""
+        return f"{kind} {note.id} of {keys}{day}, made at {iso_time(note.time_us)}{unless}"
 
     more = [f"and {len(notes) - NAMED} more"] * (len(notes) > NAMED)
-    return "; ".join([*map(words, notes[:NAMED]), *more])
+    return "; ".join([*map(words, list(notes)[:NAMED]), *more])

@@ -32,6 +32,7 @@ from farspan.rows.api import (
 from farspan.rows.batch import MAX_BATCH_BYTES, Batch
 from farspan.rows.texts import MAX_TEXT_BYTES
 from farspan.rows.writing import json_batch
+from farspan.rows.writing.readmitting import Placing
 from farspan.specs import Spec
 from farspan.transport.api import ANY_CLIENT, Role
 from farspan.transport.http import (
@@ -68,6 +69,8 @@ class _PutQuery(Spec, frozen=True, kw_only=True):
 
 class _ReadmitQuery(Spec, frozen=True, kw_only=True):
     from_day: date
+    after: str = ""  # ids, with commas between them
+    before: str = ""
 
 
 class _ListQuery(Spec, frozen=True, kw_only=True):
@@ -250,11 +253,12 @@ def add_routes(rows: "RowService") -> None:
     @route("PUT", "/readmissions/{id}", "loader")
     async def readmit(request: web.Request, dataset: str) -> object:
         own_id = str(path_value(request, "id", BatchId))
-        from_day = query(request, _ReadmitQuery).from_day
+        asked = query(request, _ReadmitQuery)
+        placing = Placing(*(ids.replace(",", " ").split() for ids in (asked.after, asked.before)))
         if (keys := await read_batch(request)).entries:
             raise BadInput(f"a readmission has keys only, but this has {keys.entries} entries")
         async with loading(request, dataset) as meant:
-            return await rows.readmit(dataset, own_id, keys, from_day, meant)
+            return await rows.readmit(dataset, own_id, keys, asked.from_day, meant, placing)
 
     @route("POST", "/expire", "admin")
     async def expire(request: web.Request, dataset: str) -> object:

@@ -52,6 +52,7 @@ from farspan.rows.writing.batches import Batches
 from farspan.rows.writing.erasing import Erasing
 from farspan.rows.writing.intake import Intake
 from farspan.rows.writing.loads import Loads
+from farspan.rows.writing.readmitting import Placing, Readmitting
 from farspan.sitelog.host import Host
 from farspan.sitelog.table import keep_first
 from farspan.specs import Cut
@@ -75,6 +76,7 @@ class RowService:
         self._batches = Batches(store, self._shards, self._intake)
         self._loads = Loads(store, self._shards, self._intake, timing)
         self.erasing = Erasing(store, self._shards, self._intake, self._batches)
+        self.readmitting = Readmitting(store)
         host.log.table("stub_key", list[bytes], bytes, [], keep_first)  # older logs have it
         host.log.while_leader("rows.compact", Compactor(store, self._shards, timing).run)
         host.log.while_leader("rows.repair", Repairer(store, timing).run)
@@ -169,13 +171,21 @@ class RowService:
         return await self.erasing.erase(declared, batch_id, batch, erase_within_s)
 
     async def readmit(
-        self, dataset: str, id: str, keys: Batch, from_day: date, generation: int | None = None
+        self,
+        dataset: str,
+        id: str,
+        keys: Batch,
+        from_day: date,
+        generation: int | None = None,
+        placing: Placing | None = None,
     ) -> Readmission:
         """Let loads that are dated `from_day` or later have these keys, if they are erased."""
         await self._upgrader.ready_for_rows(dataset)
         await self.host.log.sync()
         (ledger := self.store.state.ledger(dataset)).check_generation(generation)
-        return await self.erasing.readmit(ledger.dataset, id, keys, from_day)
+        return await self.readmitting.readmit(
+            ledger.dataset, id, keys, from_day, placing or Placing()
+        )
 
     async def begin(
         self, dataset: str, request: LoadRequest, generation: int | None = None, trial: bool = False

@@ -118,6 +118,7 @@ class Bar(Struct, frozen=True, array_like=True):
     marks: bytes  # of those of its keys that it changes anything for
     from_day: date | None = None  # of a readmission: loads of this day or later may have the keys
     keys: int = 0
+    repeats: str = ""  # the id of a lost erasure, if this is its repeat under another
 
 
 class Staged(Struct, frozen=True, array_like=True):

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from datetime import date
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -93,6 +93,7 @@ class Readmit(Change):
     bars_seen: int  # `keys.marks` has just those that these have erased
     # If it repeats a lost one: the newer erasures, with those of its keys that they keep out.
     overruling: tuple[Bar, ...] = ()
+    repeats: dict[str, str] = field(default_factory=dict)  # by its or an erasure's id, as in `Bar`
 
     def apply(self, state: State, entry: Entry) -> Readmission | None:
         """None if an erasure has come between."""
@@ -109,6 +110,9 @@ class Readmit(Change):
             now_us = ledger.stamp(entry.time_us)
             bar = Bar(now_us, self.id, keys.digest, keys.marks, self.from_day, keys.count)
             ledger.bars.append(bar)
+            for place, each in enumerate(ledger.bars):
+                if each.id in self.repeats:
+                    ledger.bars[place] = replace(each, repeats=self.repeats[each.id])
             for newer in self.overruling:  # so that the order of the bars is that of the requests
                 ledger.bars.append(replace(newer, time_us=ledger.stamp(entry.time_us)))
             for load, numbers in keys.near(ledger):

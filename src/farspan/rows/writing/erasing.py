@@ -1,22 +1,21 @@
-"""Erases keys and readmits them."""
+"""Erases keys."""
 
 import asyncio
 from bisect import bisect_left
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from contextlib import suppress
 from copy import copy
 from datetime import date
 from functools import partial
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from farspan.concurrency import together
 from farspan.errors import Refused, Unavailable
-from farspan.rows.api import Dataset, Readmission, Receipt
+from farspan.rows.api import Dataset, Receipt
 from farspan.rows.batch import Batch
-from farspan.rows.commands.erasing import Erase, Keys, Readmit
+from farspan.rows.commands.erasing import Erase, Keys
 from farspan.rows.legacy.upgrade import id_for_repeat
 from farspan.rows.reading.shards import Shards, split, stored_bytes
 from farspan.rows.segments import segment
@@ -39,8 +38,6 @@ COUNT_ATTEMPTS = 4  # each after compaction has replaced a file under it
 FEW_SLOTS = 32  # in a part, for which a page of each file is less to read than all between them
 
 Hashes = NDArray[np.uint64]  # distinct and ascending
-NewerThan = Callable[[str, str, list[Bar]], Awaitable[list[Bar]]]
-"""Given a dataset, a readmission's digest and the bars: the erasures that it must not overrule."""
 
 
 class Erasing:
@@ -50,7 +47,6 @@ class Erasing:
         self._shards = shards
         self._intake = intake
         self._batches = batches
-        self.newer_than: NewerThan = lambda *_: asyncio.sleep(0, [])
         self.may_be_behind: Callable[[], bool] = lambda: False
         """Whether the site has yet to learn if it has lost any readmissions."""
 
@@ -64,7 +60,7 @@ class Erasing:
                 return receipt
             return await self.erase(dataset, batch_id, batch, within_s)
         asked_us = (await self._host.clock.exact()).least_us
-        hashes = await self._host.io(_hashes_of, batch)
+        hashes = await self._host.io(hashes_of, batch)
         found, saved = await self._count_rows(name, hashes), await self._intake.save(Kept(batch))
         for _ in range(ATTEMPTS):
             archives_seen = await archives.bring_back(store, name, [batch_id])
@@ -72,7 +68,7 @@ class Erasing:
             # An upgrade or a replay may yet readmit some of the keys that are barred now.
             unsure = ledger.erased or store.state.replaying or self.may_be_behind()
             bars = [] if unsure else list(ledger.bars)
-            keys = await self._host.io(_keys, hashes, bars, None)
+            keys = await self._host.io(keys_of, hashes, bars, None)
             searched_index, holding = await self._staged_with(name, keys, hashes)
             erase = Erase(
                 name,
@@ -92,22 +88,6 @@ class Erasing:
             if receipt := await self._intake.enter(erase, Receipt):
                 return receipt
         raise crowded(name)
-
-    async def readmit(
-        self, dataset: Dataset, readmission_id: str, batch: Batch, from_day: date
-    ) -> Readmission:
-        store, hashes = self._store, await self._host.io(_hashes_of, batch)
-        for _ in range(ATTEMPTS):
-            bars = list(store.state.ledger(dataset.name).bars)
-            keys = await self._host.io(_keys, hashes, bars, from_day)
-            newer = await self.newer_than(dataset.name, keys.digest, bars)
-            keys, overruling = await self._host.io(_overruled, keys, bars, newer)
-            named = dataset.name, dataset.generation, readmission_id
-            readmit = Readmit(*named, from_day, keys, len(bars), tuple(overruling))
-            done: Readmission | None = await store.table.propose(readmit, Readmission | None)
-            if done:
-                return done
-        raise crowded(dataset.name)
 
     async def _count_rows(self, dataset: str, hashes: Hashes) -> int | None:
         """How many of these keys have rows now. None if that cannot be told in time."""
@@ -158,11 +138,11 @@ class Erasing:
         return 0, []
 
 
-def _hashes_of(batch: Batch) -> Hashes:
+def hashes_of(batch: Batch) -> Hashes:
     return np.unique(segment.hash_keys(batch.keys))
 
 
-def _keys(hashes: Hashes, bars: list[Bar], from_day: date | None) -> Keys:
+def keys_of(hashes: Hashes, bars: list[Bar], from_day: date | None) -> Keys:
     """An erasure lists the keys that are not fully barred yet, so a nightly list is kept once.
 
     A readmission lists those that were ever erased.
@@ -174,14 +154,3 @@ def _keys(hashes: Hashes, bars: list[Bar], from_day: date | None) -> Keys:
     digest = erasures.digest_of(np.unique(marks), from_day)
     buckets = Keys.listed(segment.buckets_of(hashes[new]))
     return Keys(len(hashes), digest, erasures.packed(np.unique(marks[new])), buckets)
-
-
-def _overruled(keys: Keys, bars: list[Bar], newer: list[Bar]) -> tuple[Keys, list[Bar]]:
-    """Move to each newer erasure those of a readmission's keys that it still keeps out."""
-    marks, overruling = erasures.unpacked([keys.marks]), []
-    for bar in newer:
-        shared = np.intersect1d(marks, erasures.unpacked([bar.marks]))
-        if len(shared := shared[erasures.barred(shared, bars, date.max)]):
-            overruling.append(replace(bar, marks=erasures.packed(shared)))
-            marks = np.setdiff1d(marks, shared)
-    return replace(keys, marks=erasures.packed(marks)), overruling
