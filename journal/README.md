@@ -447,5 +447,6 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A report showed negative bytes, and an outage as bandwidth](bug-false-times-and-bytes-in-a-report.md)
 - [The status page misled in five places](bug-the-status-page-misled.md)
 - [The nodes' keys in Kubernetes](node-keys-in-kubernetes.md)
+- [The row bound can cost ordinary rows over 0.2%](bug-the-row-bound-s-own-cost.md)
 
 </details>
