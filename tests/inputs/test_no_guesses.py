@@ -306,6 +306,8 @@ def test_an_erasure_needs_only_users(site, tmp_path, content):
         ("person_id,account_id\n73,3\n", {}, "--user-column"),
         ("admin\nu1\nu2\n", {"user_column": "1"}, "--no-header"),
         ("1,1001\n3,1002\n", {}, "--user-column"),
+        ("ticket,person,amount\n1,71,5\n", {}, "--user-column"),
+        ("id,product\n1,71\n", {}, "--user-column"),
         ("u1,u2\n", {}, "--user-column"),
         ("1001\n1002,mail\n1003,web\n", {"user_column": "1", "header": False}, "line 1: .* data"),
         ("ann\nuser,note\nbo,web\n", {"user_column": "1", "header": True}, "line 1: .* data"),

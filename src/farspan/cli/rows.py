@@ -8,6 +8,7 @@ import msgspec
 import typer
 
 from farspan.cli.common import JsonOption, ProfileOption, connect, one_line, show, table
+from farspan.cli.name_lists import items_in, names_in
 from farspan.client.jobs import JobsClient
 from farspan.errors import BadInput
 
@@ -220,15 +221,14 @@ def read_lines(path: Path) -> list[str]:
         text = path.read_text("utf-8-sig")
         if path.suffix.lower() == ".json":
             return msgspec.json.decode(text, type=list[str])
-        return [line for line in text.split("\n") if line]
+        return names_in(path, text)
     except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
         raise BadInput(f"cannot read {path}: {error}") from error
 
 
 def _items(path: Path) -> list[str]:
-    """Lines are trimmed as CSV fields are, or no file could name their items."""
     names = read_lines(path)
-    return names if path.suffix.lower() == ".json" else [n.strip() for n in names if n.strip()]
+    return names if path.suffix.lower() == ".json" else items_in(path, names)
 
 
 def when(time_us: int) -> str:

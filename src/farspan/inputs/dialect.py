@@ -115,9 +115,7 @@ def _find_delimiter(head: LineBlock, options: ReadOptions) -> str:
         passing = ([each for each in delimiters if test(samples[each])] for test in tests)
         return next(filter(None, passing), [])
 
-    if isinstance(options, UsersOnly) and not any(
-        each in head.text for each in (*DELIMITERS, *ONLY_BY_OPTION)
-    ):
+    if isinstance(options, UsersOnly) and _is_one_column(head.text):
         return ","  # a list of users
     found = those(DELIMITERS, has_header)
     if not found and len(found := those(DELIMITERS, has_values)) == 1 and found != ["\t"]:
@@ -138,6 +136,13 @@ def _find_delimiter(head: LineBlock, options: ReadOptions) -> str:
             head, f"{' and '.join(map(name_delimiter, found))} each split it", found[0]
         )
     return found[0]
+
+
+def _is_one_column(text: str) -> bool:
+    """Whether nothing could split a line. A header such as `User ID` is one name."""
+    first, *rest = (line.strip(" ") for line in text.split("\n"))
+    lines = "\n".join([first.replace(" ", "") if role_of(first) == "user" else first, *rest])
+    return not any(each in lines for each in (*DELIMITERS, *ONLY_BY_OPTION))
 
 
 def _splits_too(head: LineBlock, rival: str, delimiter: str) -> bool:

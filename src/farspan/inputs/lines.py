@@ -1,5 +1,6 @@
 """Text files, compressed or not, as blocks of whole lines."""
 
+import codecs
 import io
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -19,6 +20,8 @@ from farspan.inputs.truncation import check_unended
 BLOCK_CHARACTERS = 2**23
 MAX_QUOTED_LINES = 1000
 MARK = "\ufeff"  # of the byte order
+MARKED = {codecs.BOM_UTF8: "utf-8", codecs.BOM_UTF16_LE: "utf-16", codecs.BOM_UTF16_BE: "utf-16"}
+HOLE = "\0" * 512  # a disk's sector that was never written
 
 
 @dataclass(frozen=True)
@@ -43,9 +46,9 @@ def read_blocks(
 ) -> Iterator[LineBlock]:
     """Read a file in blocks of about this size. A block does not end inside double quotes."""
     with file.open() as raw:
-        stream = file.unpacked(raw, characters)
         try:
-            lines = io.TextIOWrapper(stream, encoding)
+            _check_mark(file, encoding)
+            lines = io.TextIOWrapper(file.unpacked(raw, characters), encoding)
             line = 1 + sum(1 for _ in islice(iter(lines.readline, ""), skip_lines))
             while text := lines.read(characters):
                 text += lines.readline()
@@ -53,6 +56,12 @@ def read_blocks(
                     text += _rest_of_quote(lines)
                 if MARK in text:  # most codecs keep it, and files that were joined have several
                     text = text.removeprefix(MARK).replace(f"\n{MARK}", "\n")
+                if "\0" in text and (at := text.find(HOLE)) >= 0:
+                    line += text.count("\n", 0, at)
+                    raise BadInput(
+                        f"{file}, line {line}: here it has only zero bytes, as a failed copy "
+                        "leaves; copy it again"
+                    )
                 yield LineBlock(file.name, text, line, raw.tell() / raw.size())
                 line += text.count("\n")
                 if text.rpartition("\n")[2].strip(" \t\x1a"):
@@ -62,6 +71,17 @@ def read_blocks(
                 f"{file} cannot be read as {encoding} ({error}); "
                 "name its encoding with --encoding, such as utf-16 or cp1252"
             ) from None
+
+
+def _check_mark(file: File, encoding: str) -> None:
+    """A code page reads nearly any bytes, even those of a file that is marked as Unicode."""
+    if codecs.lookup(encoding).name.startswith("utf"):
+        return
+    with file.open() as raw:
+        start = file.unpacked(raw).read(len(codecs.BOM_UTF8))
+    for mark, name in MARKED.items():
+        if start.startswith(mark):
+            raise BadInput(f"{file} is marked as {name}, not {encoding}; pass --encoding {name}")
 
 
 def _rest_of_quote(file: io.TextIOWrapper) -> str:

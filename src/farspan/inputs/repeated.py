@@ -1,17 +1,26 @@
-"""Files of one load whose names show that they hold the same lines, which would count twice."""
+"""Files of one load that hold the same lines, which would count twice."""
 
+import logging
 import os
 import re
+from collections import defaultdict
 from collections.abc import Sequence
+from itertools import combinations, product
+
+import numpy as np
 
 from farspan.errors import BadInput
 from farspan.inputs.entries import Source
 from farspan.inputs.files import COMPRESSIONS
-from farspan.inputs.unfinished import shard_of
+from farspan.inputs.unfinished import series_of, shard_of
 
 COPY = (
     r"( \(\d{1,2}\)| - Copy( \(\d+\))?| copy( \d+)?| \(copy\))(?=\.[^/]*$)"  # as desktops name one
 )
+ARROW_PART = r"(.*)/([\da-f]{32})-\d+\.parquet"  # pandas and pyarrow draw the name for each write
+_MOST_ALIKE = 100  # files of one size to compare each with, since all shards may have that size
+
+logger = logging.getLogger(__name__)
 
 
 def check_no_repeats(sources: Sequence[Source]) -> None:
@@ -19,7 +28,9 @@ def check_no_repeats(sources: Sequence[Source]) -> None:
     files = [each for each in sources if each.identity and each.reading]
     _check_each_once(files)
     _check_no_copies([each.name for each in files])
+    _check_no_renamed_copies(files)
     _check_one_set_of_shards([each.name for each in files])
+    _warn_of_two_writes([each.name for each in files])
 
 
 def _check_each_once(sources: Sequence[Source]) -> None:
@@ -44,6 +55,45 @@ def _check_no_copies(names: Sequence[str]) -> None:
                 f"{other} and {name} seem to be one file and its {copy}, whose lines would count "
                 "twice; remove one, or if they differ, rename it"
             )
+
+
+def _check_no_renamed_copies(sources: Sequence[Source]) -> None:
+    """In any language, a copy has its original's size and lines, and its path with some words."""
+    sizes: defaultdict[int, dict[int, list[Source]]] = defaultdict(dict)
+    for source in (each for each in sources if each.size_bytes):
+        sizes[source.size_bytes].setdefault(len(source.name), []).append(source)
+    for lengths in sizes.values():
+        for shorter, longer in combinations(sorted(lengths), 2):
+            for original, copy in product(lengths[shorter][:_MOST_ALIKE], lengths[longer]):
+                if _adds_words(original.name, copy.name) and _start_alike(original, copy):
+                    raise BadInput(
+                        f"{original.name} and {copy.name} seem to be one file and its copy, whose "
+                        "lines would count twice; remove one, or if both should count, rename one"
+                    )
+
+
+def _adds_words(name: str, longer: str) -> bool:
+    """One that adds a year or a date names another export."""
+    same = next((at for at, each in enumerate(name) if each != longer[at]), len(name))
+    is_dated = re.findall(r"\d{4,}", name) != re.findall(r"\d{4,}", longer)
+    return not is_dated and longer.endswith(name[same:]) and series_of(name) != series_of(longer)
+
+
+def _start_alike(one: Source, other: Source) -> bool:
+    a, b = next(one.read(), None), next(other.read(), None)
+    if a is None or b is None or not len(a.values):
+        return False
+    return bool(a.keys == b.keys and a.items == b.items and np.array_equal(a.values, b.values))
+
+
+def _warn_of_two_writes(names: Sequence[str]) -> None:
+    """pandas leaves an earlier export's files in place. An intended append looks the same."""
+    writes: dict[str, str] = {}
+    for found in filter(None, (re.fullmatch(ARROW_PART, name) for name in names)):
+        if writes.setdefault(found[1], found[2]) != found[2]:
+            advice = "if the later was to replace the earlier, remove the earlier's files"
+            logger.warning("%s: warning: the lines of two writes are summed; %s", found[1], advice)
+            return
 
 
 def _check_one_set_of_shards(names: Sequence[str]) -> None:

@@ -86,8 +86,8 @@ def open_sources(
     walker = Walker((shown(part) for part in parts if isinstance(part, str | os.PathLike)), full)
     shared: Shared = {"decimal_marks": {}, "table_versions": {}}
     sources = [source for part in parts for source in _open(part, options, walker, shared)]
-    check_no_repeats(sources)
     check_no_rewrite([each.name for each in sources if each.identity])
+    check_no_repeats(sources)
     check_same_roles(sources)
     check_same_headers(sources)
     check_all_or_no_values(sources)
@@ -239,7 +239,7 @@ def _open_file(file: File, options: ReadOptions) -> Source:
         _check_unchanged(file, state)
 
     small = (TINY_BYTES if file.is_local else 0) < size_bytes <= SMALL_BYTES
-    return replace(source, read=read, small=small)
+    return replace(source, read=read, small=small, size_bytes=size_bytes)
 
 
 def _open_empty(file: File, kind: Format | None, is_whole: bool) -> Source:

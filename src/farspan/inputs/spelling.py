@@ -30,9 +30,11 @@ ANYWHERE = {
     r"""^[\[{]\s*(['"](?s:.*)['"\d]|\d+([,\s]+\d+)+)[\]}]$""": LISTED,
 }
 WHOLE_FLOAT = r"^[+-]?(\d+[.,]0*|\d{1,3}([, ']\d{3})+)$"  # among words, it is a name
+# With points between thousands, or in wide digits. Four groups may be an IP address.
+LOCAL_NUMBER = r"^([1-9]\d{0,2}([.\x{2019}]\d{3}){1,2}|[\x{ff10}-\x{ff19}]+)$"
 POWER = r"^\d[eE]\d\d?$"  # which may be an item's name
 # Latin letters are composed.
-SUSPECT = "|".join([*ANYWHERE, GAP, WHOLE_FLOAT, POWER, r"[^\x00-\x{2ff}]"])
+SUSPECT = "|".join([*ANYWHERE, GAP, WHOLE_FLOAT, LOCAL_NUMBER, POWER, r"[^\x00-\x{2ff}]"])
 _OPENS_A_PATTERN = np.isin(np.arange(128), list(b"0123456789+-\\#<(=nN[{"))
 _OPENINGS = ("b'", "undef", "Undef", "UNDEF")
 TOTAL = r"(?i)(grand )?totals?:?|sum|summe|gesamt(ergebnis)?"
@@ -112,6 +114,8 @@ def _damaged(distinct: pa.Array, role: str) -> dict[str, str]:
         patterns[WHOLE_FLOAT] = REWRITTEN
     if role == "user" and len(_matching(others, f"{NUMBER}|{POWER}")) >= enough:
         patterns[POWER] = REWRITTEN
+    if role == "user" and not _has_other_points(others):
+        patterns[LOCAL_NUMBER] = REWRITTEN
     if len(others) < len(distinct):
         has_no_word = role == "user" and len(_matching(others, r"[\d@]|^\S{16,}$")) == len(others)
         if has_no_word or len(_matching(others, f"{NUMBER}|{HASH}")) >= enough:
@@ -125,6 +129,12 @@ def _damaged(distinct: pa.Array, role: str) -> dict[str, str]:
         if not unicodedata.is_normalized("NFC", text):
             return found | {text: DECOMPOSED}
     return found
+
+
+def _has_other_points(ids: pa.Array) -> bool:
+    """Whether points belong to these ids, as to Google Analytics' `1234567.1700000000`."""
+    pointed = _matching(ids, r"^\d+(\.\d+)+$")
+    return len(_matching(pointed, LOCAL_NUMBER)) < len(pointed)
 
 
 def _twins(distinct: pa.Array) -> list[str]:

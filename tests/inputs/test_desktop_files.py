@@ -1,0 +1,84 @@
+"""Files as spreadsheets, browsers and desktops in any language leave them."""
+
+import gzip
+
+import pandas as pd
+import pytest
+
+from farspan.cli.erasures import _keys
+from farspan.cli.rows import _items
+from farspan.errors import BadInput
+from farspan.inputs.options import ReadOptions
+from farspan.inputs.sources import open_sources
+from tests.inputs.support import read, write
+
+TEXT = "user,item,plays\nzoë,a,3\n"
+
+
+def with_users(folder, users):
+    return write(folder, "a.csv", "user;item\n" + "".join(f"{user};a\n" for user in users))
+
+
+@pytest.mark.parametrize("user", ["12.345.678", "1.001", "1\u2019001", "\uff11\uff12"])
+def test_a_user_s_number_in_a_local_form_is_refused(tmp_path, user):
+    with pytest.raises(BadInput, match=r"line 3: .* --verbatim-ids"):
+        read(with_users(tmp_path, ["999", user]))
+
+
+@pytest.mark.parametrize("users", [["192.168.100.200", "10.0.0.1"], ["12.345", "12.7"]])
+def test_points_may_belong_to_an_id(tmp_path, users):
+    assert set(read(with_users(tmp_path, users))) == set(users)
+
+
+@pytest.mark.parametrize(("name", "pack"), [("a.csv", bytes), ("a.csv.gz", gzip.compress)])
+def test_a_code_page_does_not_overrule_a_byte_order_mark(tmp_path, name, pack):
+    assert "zoë" in read(write(tmp_path, name, pack(TEXT.encode("cp1252"))), encoding="cp1252")
+    with pytest.raises(BadInput, match="marked as utf-8"):
+        read(write(tmp_path, name, pack(TEXT.encode("utf-8-sig"))), encoding="cp1252")
+
+
+def test_a_hole_in_an_ignored_column_hides_no_lines(tmp_path):
+    text = "user,item,plays,note\nu,a,1,be" + "\0" * 4096 + "nd\nv,a,1,x\n"
+    with pytest.raises(BadInput, match="line 2: here it has only zero bytes"):
+        read(write(tmp_path, "a.csv", text))
+
+
+@pytest.mark.parametrize(
+    "copy", ["eu/plays(1).csv", "eu/plays - Kopie.csv", "eu/Copy of plays.csv", "eu copy/plays.csv"]
+)
+def test_a_copy_does_not_count_twice_whatever_it_is_called(tmp_path, copy):
+    for name in "eu/plays.csv", copy:
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        write(tmp_path, name, TEXT)
+    with pytest.raises(BadInput, match="one file and its copy"):
+        read(tmp_path)
+    write(tmp_path, copy, TEXT.replace("3", "4"))
+    assert read(tmp_path) == {"zoë": {"a": 7}}
+
+
+def test_two_writes_of_pandas_are_not_summed_silently(tmp_path, caplog):
+    frame = pd.DataFrame({"user": ["u"], "item": "a", "plays": 1, "region": "eu"})
+    for writes in 1, 2:
+        frame.to_parquet(tmp_path, partition_cols=["region"])
+        assert read(tmp_path) == {"u": {"a": writes}}
+        assert ("two writes are summed" in caplog.text) == (writes == 2)
+
+
+@pytest.mark.parametrize("text", ["ann,2027-01-05\nbo,web\n", "ann\t1\nbo\t2\n", '"ann"\n"bo"\n'])
+@pytest.mark.parametrize("names", [_items, lambda path: _keys([], path)], ids=["items", "keys"])
+def test_a_table_is_no_list_of_names(tmp_path, text, names):
+    with pytest.raises(BadInput, match=r"\.json list"):
+        names(write(tmp_path, "a.csv", text))
+    assert names(write(tmp_path, "a.txt", "ann\r\n  \r\n\ufeffbo\x1a")) == ["ann", "bo"]
+
+
+def test_a_header_does_not_become_the_first_item(tmp_path):
+    with pytest.raises(BadInput, match="looks like a header"):
+        _items(write(tmp_path, "a.csv", "item_id\njazz\n"))
+    assert _items(write(tmp_path, "a.txt", "book\nParis, Texas\n")) == ["book", "Paris, Texas"]
+
+
+def test_a_list_to_erase_may_have_a_header_of_two_words(tmp_path):
+    path = write(tmp_path, "a.csv", "User ID\nann \n  \nbo\n")
+    (source,) = open_sources(path, ReadOptions(), users_only=True)
+    assert next(source.read()).keys.to_pylist() == ["ann", "bo"]
