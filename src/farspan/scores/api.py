@@ -18,6 +18,7 @@ MAX_OUTLIERS = 10_000
 MAX_TRIAL_KS = 16
 OUTLIER_ANOMALY = 3.0  # which at most 0.5% of honest rows reached: journal/anomaly-score.md
 NO_PICK = -1
+_MSGPACK_LIST, _MSGPACK_BINARY = 0x90, b"\xc6"  # "fixarray" and "bin 32"
 
 Top = Annotated[int, Meta(ge=0, le=MAX_PICKS)]
 
@@ -136,16 +137,19 @@ class Part(NamedTuple):
     picks: NDArray[np.int32]  # (rows, top) columns, best first, filled up with NO_PICK
 
     @staticmethod
-    def joined(pieces: "list[Part]") -> "Part":
-        if len(pieces) == 1:
-            return pieces[0]
-        keys, *arrays = zip(*pieces, strict=True)
-        return Part(Texts.join(keys), *map(np.concatenate, arrays))
+    def encode(pieces: "list[Part]") -> list[bytes | memoryview]:
+        """The pieces as one part, without a copy of them.
 
-    def encode(self) -> bytes:
-        """A msgpack list of little-endian arrays, in the order of the fields."""
-        arrays = self.keys.offsets, self.keys.data, self.scores, self.anomaly, self.picks
-        return msgspec.msgpack.encode([np.ravel(array).data for array in arrays])
+        That is a msgpack list of little-endian arrays, in the order of the fields.
+        """
+        keys, *rest = zip(*pieces, strict=True)
+        joined = Texts.join(keys)
+        fields: list[tuple[NDArray[np.generic], ...]] = [(joined.offsets,), (joined.data,), *rest]
+        buffers: list[bytes | memoryview] = [bytes([_MSGPACK_LIST + len(fields)])]
+        for arrays in fields:
+            buffers.append(_MSGPACK_BINARY + sum(array.nbytes for array in arrays).to_bytes(4))
+            buffers += [np.ravel(array).view(np.uint8).data for array in arrays]
+        return buffers
 
     @staticmethod
     def decode(body: bytes, k: int, top: int) -> "Part":

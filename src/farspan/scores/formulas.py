@@ -20,7 +20,7 @@ Doubles = NDArray[np.float64]
 ZERO_VARIANCE = 1e-10  # as a share of the first component's
 ROUNDING = 1e-5  # relative, of float32 sums
 _NO_LOADINGS = 1e-10  # below this length, an item's loadings are rounding errors
-_USUALLY_UNRESOLVED = 0.1  # of all entries, from which such an item is no sign of fraud
+_MOSTLY_RESOLVED = 0.9  # of all entries; below it, an unknown item is no sign of fraud
 _NO_PAIRS = 0.5  # the mean correlation that is assumed for a row of fewer than two items
 
 
@@ -78,7 +78,6 @@ def fraud_score(quality: Quality, sums: Array, own: Array, known: Array, given: 
     """
     products = np.einsum("ij,ij->i", sums, sums, dtype=np.float64) - own
     correlation = np.where(known > 1, products / np.maximum(known * (known - 1), 1), _NO_PAIRS)
-    usual = 1 - (quality.resolved_entries or 1)
-    weight = 1 + (correlation - 1) * min(usual / _USUALLY_UNRESOLVED, 1)
+    weight = correlation if (quality.resolved_entries or 1) < _MOSTLY_RESOLVED else 1
     score: Doubles = 1 - correlation + weight * (given - known) / np.maximum(given, 1)
     return score

@@ -117,10 +117,15 @@ class Items:
     def _facts(self, block: Parameters) -> Facts:
         formulas, loadings, resolved = self.formulas, block.components, block.resolved
         idf = np.empty(0, np.float32) if block.idf is None else block.idf.copy()
-        rarest = np.float32(_RAREST * (formulas.mean_square / self.width) ** 0.5 or 1)
-        rarity = -np.log((np.abs(block.mean) + rarest) / (idf if len(idf) else 1))
         mean = block.mean.copy()  # a view would keep the whole block
         squares = np.einsum("ij,ij,j->i", loadings, loadings, formulas.deviations**2)
+        if self._held.manifest.settings.centre:
+            popularity, total = np.abs(mean), formulas.mean_square
+        else:  # the components then hold the mean
+            popularity, total = np.zeros_like(mean), formulas.variance.sum()
+            popularity[resolved] = np.sqrt(squares)
+        rarest = np.float32(_RAREST * (total / self.width) ** 0.5 or 1)
+        rarity = -np.log((popularity + rarest) / (idf if len(idf) else 1))
         inverse_length = formulas.scaled(loadings, partial=True)[1]
         return Facts(idf, rarity, resolved, mean, inverse_length, np.sqrt(squares))
 

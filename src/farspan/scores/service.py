@@ -101,11 +101,11 @@ class ScoreService:
         asked, held = await read_json(request, PartRequest), await self._open(request)
         async with self._parts:
             failpoint("scores.before_part")
-            body = await self._host.compute((await self._scored(held, asked)).encode)
+            body = await self._host.compute(Part.encode, await self._scored(held, asked))
             failpoint("scores.after_part")
             return await send(request, body, {"Content-Type": BINARY})
 
-    async def _scored(self, held: Held, asked: PartRequest) -> Part:
+    async def _scored(self, held: Held, asked: PartRequest) -> list[Part]:
         """In pieces, if the plan was made without room for the picks."""
         plan, k = asked.plan, held.manifest.solution.k
         size = self._rows.size_bound(self._cut_that_fits(held, plan.scope, plan.parts))
@@ -117,8 +117,7 @@ class ScoreService:
             anomalies = await self._host.compute(anomaly.anomalies, signals, plan.norms)
             return Part(keys, scores, anomalies, picks)
 
-        pieces = [await piece(asked.part * count + each) for each in range(count)]
-        return await self._host.compute(Part.joined, pieces)
+        return [await piece(asked.part * count + each) for each in range(count)]
 
     async def _outliers(self, request: web.Request) -> web.Response:
         asked, held = await read_json(request, OutliersRequest), await self._open(request)

@@ -225,16 +225,21 @@ async def reserve(request: web.Request, size_bytes: int) -> None:
 
 
 async def send(
-    request: web.Request, body: bytes | memoryview, headers: Mapping[str, str], status: int = 200
+    request: web.Request,
+    body: bytes | memoryview | list[bytes | memoryview],
+    headers: Mapping[str, str],
+    status: int = 200,
 ) -> web.StreamResponse:
     """Answer piece by piece, so that other requests get turns and the body is never copied."""
-    response, view = web.StreamResponse(status=status, headers=headers), memoryview(body)
-    response.content_length = len(view)
+    response = web.StreamResponse(status=status, headers=headers)
+    views = [memoryview(each) for each in (body if isinstance(body, list) else [body])]
+    response.content_length = sum(map(len, views))
     await response.prepare(request)
-    for start in range(0, len(view), PIECE_BYTES):
-        async with asyncio.timeout(STALLED_READER_S):
-            await response.write(view[start : start + PIECE_BYTES])
-        await asyncio.sleep(0)
+    for view in views:
+        for start in range(0, len(view), PIECE_BYTES):
+            async with asyncio.timeout(STALLED_READER_S):
+                await response.write(view[start : start + PIECE_BYTES])
+            await asyncio.sleep(0)
     return response
 
 
