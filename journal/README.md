@@ -208,6 +208,10 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [An erasure without a header took line numbers for users](bug-erasure-without-a-header.md)
 - [`score` waited for a node that its site had given up](bug-hung-node-kept-its-requests.md)
 - [The nightly scores could keep an erased user](bug-nightly-scores-kept-erased-users.md)
+- [Files from spreadsheets and desktops were misread](bug-desktop-files.md)
+- [A large k passed the memory budget, and the plan did not know](bug-large-k-memory.md)
+- [An old client's many picks passed the memory budget](bug-old-clients-picks.md)
+- [Two signals for bots failed on unusual versions](bug-signals-of-unusual-versions.md)
 
 </details>
 

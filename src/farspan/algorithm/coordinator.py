@@ -93,8 +93,10 @@ class Coordinator:
     def decide(self, scatter_rows: Array, overlap_rows: Array) -> Decision:
         self._scatter = self._scatter.extended(scatter_rows)
         self._overlap = self._overlap.extended(overlap_rows)
-        kept = self._span if len(scatter_rows) < len(self._scatter.basis) else Span()
-        self._span = kept.extended(self._scatter.basis, self._overlap.basis, self._precise)
+        if len(scatter_rows) == len(self._scatter.basis):
+            self._span = Span()
+        del scatter_rows, overlap_rows
+        self._span = self._span.extended(self._scatter.basis, self._overlap.basis, self._precise)
         if not self._history:
             self._take_start()
         layout = self._layout
@@ -125,11 +127,11 @@ class Coordinator:
         moves = self._follow(now, mix)
         self._history.append(now)
         numbers, allowed = self._plan(now, shares)
-        restart = []
+        restart, span = [], self._span.unit.shape[1]
         growth = len(wanted) * (not last)  # a last round would not repay a restart
         if len(mix) + growth > layout.most_basis or widening:
             restart = self._restart(moves, wanted, allowed)
-        elif self._span.unit.shape[1] + growth > layout.most_span:
+        elif span + growth > layout.most_span or span + len(wanted) > layout.most_last_span:
             self._narrow_span(moves, wanted)
         self._search.extend(wanted)
         inverse = reciprocal(now.values[wanted])

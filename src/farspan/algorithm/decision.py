@@ -83,9 +83,19 @@ class Resumable(Protocol):
 
 
 class Consultations:
-    """A site's exchanges with the coordinator, one for each round. `probes` show lengths."""
+    """A site's exchanges with the coordinator, one for each round. `probes` show lengths.
 
-    def __init__(self, rows: Rows, decider: Decider, probes: Directions) -> None:
+    `make_room` is called at the node that decides, once it has the round's sums.
+    """
+
+    def __init__(
+        self,
+        rows: Rows,
+        decider: Decider,
+        probes: Directions,
+        make_room: Callable[[], None] = lambda: None,
+    ) -> None:
+        self._make_room = make_room
         self._rows = rows
         self._decider = decider
         self._asked: list[tuple[Channel, Callable[[Decider, list[Message]], Decision]]] = []
@@ -115,10 +125,17 @@ class Consultations:
             return await site.compute(encode, *await both(scatter(), overlap.own()))
 
         def decide(decider: Decider, messages: list[Message]) -> Decision:
-            sites = [message.arrays(*forms(*shape), *overlap.forms) for message in messages]
-            scatter_rows = sum((Rounded(*own[:3]).value() for own in sites), np.zeros(shape))
-            overlap_rows = overlap.add_up([own[3:] for own in sites])
-            return decider.decide(scatter_rows, overlap_rows)
+            self._make_room()
+            matrix.cache_clear()
+            sums = [np.zeros(shape)]
+
+            def take_in(message: Message) -> list[Array]:  # one at a time, for they may be large
+                own = message.arrays(*forms(*shape), *overlap.forms)
+                sums[0] += Rounded(*own[:3]).value()
+                return own[3:]
+
+            sums.append(overlap.add_up(map(take_in, messages)))
+            return decider.decide(sums.pop(0), sums.pop())  # which can then free them
 
         async def answer(_: list[Message]) -> bytes:
             return (await self._decided(round))[0]

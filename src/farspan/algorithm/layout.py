@@ -118,6 +118,11 @@ class Layout:
         return max(3 * self.width, _EASY_EIGENPROBLEM)
 
     @property
+    def most_last_span(self) -> int:
+        """The same in a last round, where only the eigenproblem's memory counts."""
+        return max(self.most_span, _WIDEST_MERGE)
+
+    @property
     def merged_rank(self) -> int:
         """The directions of the start that come from the merge."""
         return self.m - self.inherited + self.found_scouts

@@ -19,7 +19,7 @@ from farspan.algorithm.publish import Components
 from farspan.algorithm.rounding import EXACT, LADDER
 from farspan.algorithm.rows import Directions, Rows
 from farspan.arrays import Array, reciprocal
-from farspan.dataflow.blocks import Arithmetic, Block, Deferred, mixed, parts_of
+from farspan.dataflow.blocks import Arithmetic, Block, Deferred, Mix, mixed, parts_of
 from farspan.dataflow.checkpoint import Checkpoint
 from farspan.dataflow.messages import expect
 from farspan.dataflow.site import Arrays
@@ -42,6 +42,18 @@ class State:
     strips: Checkpoint | None = None  # of the basis and of what was told, at the last restart
     scores: Checkpoint | None = None
     spent: list[Block | Checkpoint] = field(default_factory=list)  # to drop when the round ends
+    mixes: list[Mix] = field(default_factory=list)  # of all rounds, since a replay remakes old ones
+
+    def mix(self, make: Deferred, width: int) -> Mix:
+        self.mixes.append(Mix(make, width))
+        return self.mixes[-1]
+
+    def drop_mixes(self) -> None:
+        for mix in self.mixes:
+            mix.drop()
+
+    def unpacked(self, payload: bytes) -> Mix:
+        return self.mix(partial(matrix, payload), matrix(payload).shape[1])
 
 
 async def refine(rows: Rows, source: Source) -> Components:
@@ -49,7 +61,7 @@ async def refine(rows: Rows, source: Source) -> Components:
     first = await start.begin(rows, source)
     state = State(first.basis, precise_from_the_start(rows.layout), spent=[*first.drop])
     decider = Coordinator(first.layout, rows.columns, first.room)
-    coordinator = Consultations(rows, decider, first.probes.lengths)
+    coordinator = Consultations(rows, decider, first.probes.lengths, state.drop_mixes)
     sums = CodedSum(rows.site, rows.split, rows.code, rows.shares)
     expect(rows.site, "residual", 0, rows.split)
     for round in count():
@@ -57,6 +69,7 @@ async def refine(rows: Rows, source: Source) -> Components:
         decision = await coordinator.ask(old, new, state.precise)
         while state.spent:
             state.spent.pop().drop()
+        state.drop_mixes()
         state.captured.append(decision.captured)
         if decision.final:
             break
@@ -70,20 +83,22 @@ async def refine(rows: Rows, source: Source) -> Components:
 
 def _step(rows: Rows, sums: CodedSum, round: int, state: State, decision: Decision) -> None:
     """Add the EM step of the chosen Ritz vectors W: X'(XW) / values - W, summed across sites."""
-    mix, numbers = matrix(decision.mix), columnwise(decision)
+    mix, numbers = state.unpacked(decision.mix), columnwise(decision)
     unit = reciprocal(np.sqrt(numbers.values))
     precision = LADDER[decision.rung]
     # In int16, a trace of the strongest direction would stay in the scores, and swamp the step.
     how: Arithmetic = "float64" if precision is EXACT else "plain"
-    scores = mixed([block.scores for block in state.basis], mix * unit, how)
+    unit_mix = state.mix(lambda: mix() * unit, mix.width)
+    scores = mixed([block.scores for block in state.basis], unit_mix, how)
+    forecast = Forecast(*map(state.unpacked, decision.forecast))
     product = rows.loadings(f"round {round}", scores, rows.columns.rows, precision, unit)
     request = Request(
         round=round,
         products=product.strips,
         basis=[block.strips for block in state.basis],
-        expected=mix,
+        expected_and_known=state.mix(lambda: forecast.known() + mix(), mix.width),
         rough=decision.rough,
-        forecast=Forecast(*map(matrix, decision.forecast)),
+        forecast=forecast,
         errors=lambda strip: numbers.errors * rows.columns.error_share(strip),
     )
     steps, state.told = sums.residual(state.told, request, partial(_encode_step, rows, numbers))
@@ -123,7 +138,7 @@ def _restart(rows: Rows, sums: CodedSum, round: int, state: State, decision: Dec
     Its scores are made anew. Rayleigh-Ritz favours their errors, which would grow from mix to mix.
     """
     site, copied = rows.site, round >= _FIRST_COPIED_ROUND
-    mix, *forecast = map(matrix, decision.restart)
+    mix, *forecast = map(state.unpacked, decision.restart)
     how: Arithmetic = "float64" if decision.precise else "plain"
     strips, scores = map(list, zip(*state.basis, strict=True))
     (sent,), (heard,) = sums.folded(round, state.told, strips, Forecast(*forecast))
@@ -143,7 +158,7 @@ def _restart(rows: Rows, sums: CodedSum, round: int, state: State, decision: Dec
     state.strips = Checkpoint(
         site, f"strips {round}", rows.split.holders, by_strip, inputs, state.strips, copied
     )
-    width = mix.shape[1]
+    width = mix.width
     fresh = rows.scores_of(f"restart {round}", state.strips.block(0, width), decision.exact)
     state.scores = Checkpoint(
         site, f"scores {round}", rows.shard_holders, by_shard, [fresh], None, copied

@@ -119,7 +119,8 @@ def eigenpairs(span: Span, count: int) -> tuple[Array, Array]:
     faint = real & (values < zero / NULL * _FAINT)
     real[faint] = values[faint] > zero / 300 * np.square(unit @ vectors[:, faint]).sum(axis=0)
     values, null = values[real][::-1][:count], unit @ vectors[:, ~real]
-    vectors = times(unit, vectors[:, real][:, ::-1][:, :count])
+    vectors = vectors[:, np.flatnonzero(real)[::-1][:count][::-1]]  # which frees the others
+    vectors = times(unit, vectors[:, ::-1])
     if len(values) < count:
         vectors = np.hstack([vectors, null @ np.linalg.eigh(null.T @ null)[1]])[:, :count]
     vectors = np.pad(vectors, ((0, 0), (0, count - vectors.shape[1])))

@@ -213,7 +213,8 @@ class Rows:
             return partial(gram_rows, *parts, precise)
 
         values = sum(block.width for block in [*old, *new]) * self.count // len(self.shard_holders)
-        return total(self.site, name, self.shards, term, read_bytes=4 * values)
+        size = sum(a.width * b.width for a in new for b in [*old, *new])
+        return total(self.site, name, self.shards, term, read_bytes=4 * values, values=size)
 
     async def _sizes(self) -> Array:
         """Powers of two just above each item's typical term, and above its length: (2, D).

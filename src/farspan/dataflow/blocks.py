@@ -4,8 +4,8 @@ A part is fetched in its compact form, and expanded only on the thread that uses
 holds few expanded parts, however many tasks wait.
 """
 
+import threading
 from collections.abc import Awaitable, Callable, Sequence
-from functools import partial
 from itertools import accumulate, count
 from typing import Literal, NamedTuple
 
@@ -33,6 +33,29 @@ class Block(NamedTuple):
     width: int
     part: Callable[[int], Awaitable[Deferred]]
     drop: Callable[..., None] = lambda: None  # frees its cache; if `stored`, also of given units
+
+
+class Mix:
+    """A small matrix that is made when it is needed, and again after `drop`.
+
+    A job keeps every round's work, in case it must be redone. At a large k, those rounds' matrices
+    would fill the memory.
+    """
+
+    def __init__(self, make: Deferred, width: int) -> None:
+        self.width = width
+        self._make = make
+        self._value: Array | None = None
+        self._lock = threading.Lock()
+
+    def __call__(self) -> Array:
+        with self._lock:
+            if (value := self._value) is None:
+                value = self._value = self._make()
+        return value
+
+    def drop(self) -> None:
+        self._value = None
 
 
 def stored(parts: Parts, width: int) -> Block:
@@ -69,13 +92,14 @@ def mapped(width: int, work: Callable[..., Array], *blocks: Block) -> Block:
     return Block(width, part)
 
 
-def mixed(blocks: Sequence[Block], mix: Array, arithmetic: Arithmetic = "plain") -> Block:
+def mixed(blocks: Sequence[Block], mix: Array | Mix, arithmetic: Arithmetic = "plain") -> Block:
     """[blocks] @ mix."""
 
     async def part(unit: int) -> Deferred:
-        return partial(combine, await parts_of(blocks, unit), mix, arithmetic)
+        parts = await parts_of(blocks, unit)
+        return lambda: combine(parts, mix() if isinstance(mix, Mix) else mix, arithmetic)
 
-    return Block(mix.shape[1], part)
+    return Block(mix.width if isinstance(mix, Mix) else mix.shape[1], part)
 
 
 def combine(parts: Sequence[Deferred], mix: Array, arithmetic: Arithmetic = "plain") -> Array:

@@ -150,14 +150,23 @@ Term = Callable[[int], Awaitable[Callable[[], Array]]]
 
 
 def total(
-    site: Site, name: str, units: list[int], term: Term, limbs: int = 3, read_bytes: int = 0
+    site: Site,
+    name: str,
+    units: list[int],
+    term: Term,
+    limbs: int = 3,
+    read_bytes: int = 0,
+    values: int = 0,
 ) -> Callable[[], Awaitable[Array]]:
     """The site's float64 sum of one small term for each unit, the same wherever those are.
 
     `units` are this node's. If no node has a unit, the sum is a scalar 0.
     `read_bytes` is the size of a term's inputs, which take memory if they come from the disk.
+    `values` is the size of a term, if that may be large.
     """
-    summed = total_limbs(site, f"limbs of {name}", units, term, limbs, read_bytes=read_bytes)
+    summed = total_limbs(
+        site, f"limbs of {name}", units, term, limbs, read_bytes=read_bytes, values=values
+    )
 
     async def convert(_: int) -> Arrays:
         return [await site.compute(from_limbs, await summed())]
@@ -178,12 +187,17 @@ def total_limbs(
     limbs: int,
     scale: float = 1.0,
     read_bytes: int = 0,
+    values: int = 0,
 ) -> Callable[[], Awaitable[Array]]:
     """`total` times `scale`, before its limbs become a float."""
 
-    async def add_up(sums: list[Array]) -> Array:
-        first, *rest = sums
-        return await site.compute(lambda: sum(rest, first)) if rest else first
+    at_once = site.fitting(8 * (limbs + 1) * values)  # of tasks or answers, which each hold a sum
+
+    async def add_to(total: Array | None, more: Array) -> Array:
+        """The first may be a reply's buffer, and is not written to."""
+        if total is None:
+            return more
+        return await site.compute(np.add, total, more, total if total.flags.owndata else None)
 
     async def on_this_node(_: int) -> Arrays:
         sums: list[Array] = []  # one for each task that runs at once
@@ -195,12 +209,23 @@ def total_limbs(
             work = await term(unit)
             sums.append(await site.compute(add, work, sums.pop() if sums else None))
 
-        await site.each(units, one, site.fitting(read_bytes * site.spills))
-        return [await add_up(sums)] if sums else []
+        await site.each(units, one, min(at_once, site.fitting(read_bytes * site.spills)))
+        while len(sums) > 1:
+            sums[0] = await add_to(sums[0], sums.pop())
+        return sums
 
     async def value() -> Array:
-        sums = [own for reply in await by_node(0) for own in reply]
-        return await add_up(sums or [np.zeros(1, np.int64)])
+        summed: Array | None = None
+        adding = asyncio.Lock()
 
-    by_node = on_every_node(site, name, on_this_node)
+        async def take_in(node: str) -> None:
+            nonlocal summed
+            for own in await site.ask(node, name, 0):
+                async with adding:
+                    summed = await add_to(summed, own)
+
+        await together(map(take_in, site.nodes))
+        return np.zeros(1, np.int64) if summed is None else summed
+
+    site.define(name, on_this_node)
     return value

@@ -274,6 +274,7 @@ class Footprint(Struct, frozen=True, kw_only=True):
     memory_bytes: int
     least_memory_bytes: int
     budget_bytes: int  # the node's `memory_bytes`
+    least_budget_bytes: int = 0  # for the matrices of a large k, which cannot go to disk
     machine_bytes: int  # its machine's memory, or its cgroup's limit
     spill_bytes: int  # of scratch files
     disk_bytes: int  # those, the job's messages and the version
@@ -292,6 +293,9 @@ class Footprint(Struct, frozen=True, kw_only=True):
         if self.least_memory_bytes > self.machine_bytes:
             needs.append(_shortage("memory", self.least_memory_bytes, self.machine_bytes))
             cures.append("use machines with more memory")
+        elif self.least_budget_bytes > self.budget_bytes:
+            needs.append(_shortage("`memory_bytes`", self.least_budget_bytes, self.budget_bytes))
+            cures.append(f"lower k, or raise that to about {describe_bytes(self.memory_bytes)}")
         if self.least_disk_bytes > self.free_disk_bytes:
             needs.append(_shortage("free disk space", self.least_disk_bytes, self.free_disk_bytes))
             more = describe_bytes(self.disk_bytes - self.free_disk_bytes)
@@ -305,6 +309,8 @@ class Footprint(Struct, frozen=True, kw_only=True):
             return "the job may fill a disk, and would then wait for room"
         if self.least_memory_bytes > self.budget_bytes:
             return f"a node will pass its `memory_bytes` of {describe_bytes(self.budget_bytes)}"
+        if self.memory_bytes > self.budget_bytes:
+            return f"a node may pass its `memory_bytes` of {describe_bytes(self.budget_bytes)}"
         return None
 
 

@@ -12,7 +12,7 @@ from farspan.jobs.protocol import Demand
 from farspan.kernels.narrow import SLAB
 from farspan.kernels.runs import suits
 from farspan.placement import MIN_COPIES
-from farspan.runtime.memory import Room, Shape, divide, least_bytes
+from farspan.runtime.memory import Room, Shape, divide, least_budget_bytes, least_bytes
 from farspan.specs import Weighting
 
 _PLACE_BYTES = 1.125  # of an entry of a crowded shard
@@ -90,6 +90,7 @@ def _tightest(
     build_bytes = BUILD_BYTES_PER_ENTRY if real else _BUILD_BYTES_OF_COUNTS
     shards = shard_count(size.rows, int(size.entries / _LEAST_SHARE), job.columns)  # at most
     least_memory_bytes = least_bytes(shape, build_bytes * least.entries // shards)
+    fixed_bytes = least_memory_bytes + shape.solver_bytes
     version_bytes = copies * _LOADING_BYTES * job.columns * job.k // len(rooms)
     message_bytes = MIN_COPIES * job.message_bytes // len(rooms)
 
@@ -98,9 +99,10 @@ def _tightest(
         own_bytes = usual_bytes * room.threads // threads
         spill_bytes = max(0, own_bytes - kept_bytes)
         least_spill_bytes = max(0, least_cached_bytes * room.threads // threads - kept_bytes)
-        memory_bytes = min(least_memory_bytes + own_bytes, room.budget_bytes)
+        memory_bytes = min(fixed_bytes + own_bytes, room.budget_bytes)
         return Footprint(
-            memory_bytes=max(memory_bytes, least_memory_bytes),
+            memory_bytes=max(memory_bytes, fixed_bytes),
+            least_budget_bytes=least_budget_bytes(layout),
             least_memory_bytes=least_memory_bytes,
             budget_bytes=room.budget_bytes,
             machine_bytes=room.machine_bytes,

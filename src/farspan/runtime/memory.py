@@ -13,6 +13,7 @@ _LEAST_USABLE_BYTES = 192 * 2**20  # or three quarters of the budget, even besid
 _STRIP_TASK_ARRAYS = 3  # strip-sized arrays that a task holds, on average
 _TASKS_PER_THREAD = 2  # since half of them wait for other nodes
 _WORK_SHARES = 4  # tasks of two kinds at once, their transfers, and gaps in the heap
+_USUAL_BLOCKS, _FEWEST_BLOCKS = 5, 2  # of the basis: the start, and one for each round
 _ROOM_SHARE = 1 / (_WORK_SHARES + 1)  # of the usable memory, at most, for one of those
 
 
@@ -30,12 +31,33 @@ class Shape(NamedTuple):
     columns: int
     strip_bytes: int  # of one strip of the components
     column_bytes: int = _OPEN_COLUMN_BYTES  # of the vectors over all items, which each node has
+    solver_bytes: int = 0  # of the matrices that grow with k squared, which cannot go to disk
 
     @staticmethod
     def of(layout: Layout, private: bool = False) -> "Shape":
         strip_bytes = layout.strip_width * layout.width * (8 if layout.textbook else 4)
         column_bytes = _PRIVATE_COLUMN_BYTES if private else _OPEN_COLUMN_BYTES
-        return Shape(layout.columns, strip_bytes, column_bytes)
+        return Shape(
+            layout.columns, strip_bytes, column_bytes, _solver_bytes(layout, _USUAL_BLOCKS)
+        )
+
+
+def _solver_bytes(layout: Layout, blocks: int) -> int:
+    """At the node that decides, which may be any.
+
+    It has two Gram matrices of the basis, the span's mix, an eigenproblem with LAPACK's work, and
+    mixes, sums and messages that each round adds.
+    """
+    width = min(layout.width, layout.columns)
+    basis = min(blocks * width, layout.columns)
+    span = min(basis, layout.most_span + width, layout.most_last_span)
+    return 8 * (2 * basis**2 + basis * span + 5 * span**2 + 12 * basis * width)
+
+
+def least_budget_bytes(layout: Layout) -> int:
+    """What even a job of one round needs. It is 0 if any node would find room for that."""
+    solver_bytes = _solver_bytes(layout, _FEWEST_BLOCKS)
+    return _LIBRARY_BYTES + solver_bytes if solver_bytes > _LEAST_USABLE_BYTES else 0
 
 
 class Room(NamedTuple):
@@ -63,7 +85,11 @@ def least_share(budget_bytes: int, job: Shape, shard_bytes: int) -> float:
 
 
 def _spare(budget_bytes: int, jobs: Sequence[Shape]) -> int:
-    return budget_bytes - _LIBRARY_BYTES - sum(job.column_bytes * job.columns for job in jobs)
+    return (
+        budget_bytes
+        - _LIBRARY_BYTES
+        - sum(job.column_bytes * job.columns + job.solver_bytes for job in jobs)
+    )
 
 
 def divide(budget_bytes: int, threads: int, job: Shape) -> Memory:

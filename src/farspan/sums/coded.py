@@ -11,7 +11,16 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.arrays import Array
-from farspan.dataflow.blocks import Arithmetic, Block, Deferred, cached, combine, mixed, parts_of
+from farspan.dataflow.blocks import (
+    Arithmetic,
+    Block,
+    Deferred,
+    Mix,
+    cached,
+    combine,
+    mixed,
+    parts_of,
+)
 from farspan.dataflow.messages import Channel, Message, Split, exchange
 from farspan.dataflow.site import Site
 from farspan.sums.strips import StripCode
@@ -32,8 +41,8 @@ class Forecast(NamedTuple):
     That is [its earlier messages] @ told + (its share of each item) * [basis] @ known.
     """
 
-    told: Array  # (columns of all earlier sums, width)
-    known: Array  # (columns of the basis, width)
+    told: Mix  # (columns of all earlier sums, width)
+    known: Mix  # (columns of the basis, width)
 
 
 class Request(NamedTuple):
@@ -42,7 +51,7 @@ class Request(NamedTuple):
     round: int
     products: Block  # this site's
     basis: Sequence[Block]
-    expected: Array
+    expected_and_known: Mix  # `expected` plus the forecast's `known`
     rough: bool  # whether errors of 3e-4 in [basis] @ expected are too small to matter
     forecast: Forecast
     errors: Callable[[int], Array]  # to allow in each column of a strip of the sum
@@ -67,9 +76,8 @@ class CodedSum:
     def residual(self, before: Told, request: Request, finish: Finish) -> tuple[Channel, Told]:
         """Start a sum. Returns the owners' answers, and all that will then have been told."""
         site, code, width = self._site, self._code, request.products.width
-        told, known = request.forecast
         how: Arithmetic = "int16" if request.rough else "plain"
-        part_of_sum = Forecast(told, known + request.expected)
+        part_of_sum = Forecast(request.forecast.told, request.expected_and_known)
         own = self._own(f"forecast {request.round}", before.sent, request.basis, part_of_sum, how)
         joint = _joint(before.heard, request.basis, request.forecast, how)
 
@@ -89,7 +97,7 @@ class CodedSum:
 
         async def answer(strip: int, _: list[Message]) -> bytes:
             news = await all_news.part(strip)
-            forecast = await joint.part(strip) if len(told) else lambda: np.float32(0)
+            forecast = await joint.part(strip) if before.heard else lambda: np.float32(0)
             return await site.compute(lambda: finish(strip, news() + forecast()))
 
         async def sent(strip: int) -> Deferred:
@@ -145,5 +153,5 @@ def _joint(
 
 def _with_told(a: Array, told: Sequence[Deferred], forecast: Forecast, how: Arithmetic) -> Array:
     if told:
-        a += combine(told, forecast.told, how)
+        a += combine(told, forecast.told(), how)
     return a.astype(np.float32, copy=False)

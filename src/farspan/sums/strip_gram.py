@@ -1,6 +1,6 @@
 """Rows of a Gram matrix over all strips, of which each site measures those that it owns."""
 
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 
 import numpy as np
 
@@ -31,18 +31,21 @@ class StripGram:
     ) -> None:
         self._site = site
         self._exponent = exponent - len(split.owners).bit_length() // 2
-        self._below = np.tri(*shape, shape[1] - shape[0], dtype=bool)
-        count = int(self._below.sum())
+        self._shape = shape
+        self._count = count = int(self._below().sum())
         self.forms: list[Form] = [("u4", count), ("u8", range(0, count + 1, count))]
         here = [s for s, at in enumerate(zip(*split, strict=True)) if at == (site.node, site.name)]
         scale = float(np.ldexp(1.0, -self._exponent - LIMB_BITS))
-        self._limbs = total_limbs(site, name, here, term, 2, scale)
+        self._limbs = total_limbs(site, name, here, term, 2, scale, values=shape[0] * shape[1])
+
+    def _below(self) -> Array:
+        return np.tri(*self._shape, self._shape[1] - self._shape[0], dtype=bool)
 
     async def own(self) -> list[Array]:
         """This site's part, as arrays of `forms`: the low 32 bits, and the rest unless it is 0."""
 
         def split(limbs: Array) -> list[Array]:
-            high, low = (np.broadcast_to(limb, self._below.shape)[self._below] for limb in limbs)
+            high, low = (np.broadcast_to(limb, self._shape)[self._below()] for limb in limbs)
             word = low.astype(np.int32).astype(np.int64)
             rest = (low - word >> 32) + (high << LIMB_BITS - 32)
             return [fold(word).astype(np.uint32), fold(rest if rest.any() else rest[:0])]
@@ -50,13 +53,13 @@ class StripGram:
         limbs = await self._limbs()
         return await self._site.compute(split, limbs if len(limbs) == 2 else np.zeros(2, np.int64))
 
-    def add_up(self, parts: Sequence[Sequence[Array]]) -> Array:
+    def add_up(self, parts: Iterable[Sequence[Array]]) -> Array:
         """The sum of all sites' parts."""
-        low, high = np.zeros((2, len(parts[0][0])), np.int64)
+        low, high = np.zeros((2, self._count), np.int64)
         for word, rest in parts:
             low += unfold(word.astype(np.uint64))
             high += unfold(rest) if len(rest) else 0
-        total = np.zeros(self._below.shape)
-        total[self._below] = (high + (low >> 32)) * 2.0**32 + (low & 2**32 - 1)
+        total = np.zeros(self._shape)
+        total[self._below()] = (high + (low >> 32)) * 2.0**32 + (low & 2**32 - 1)
         total *= np.ldexp(1.0, self._exponent)
         return total

@@ -1,0 +1,42 @@
+"""The matrices that grow with k squared count towards a node's memory."""
+
+import pytest
+
+from farspan.algorithm import loop
+from farspan.jobs.footprint import Size, footprint
+from farspan.runtime.memory import Room
+from farspan.sim.inprocess import fit
+from farspan.specs import SolverSettings
+from tests.engine.harness import tastes
+from tests.jobs.test_footprint import GIB, TB, demand
+
+
+def need(k, budget_bytes, columns=8000):
+    rooms = [Room(1, budget_bytes, 64 * GIB, TB)] * 3
+    return footprint(demand(columns, k), Size(3000, 120_000, 1), rooms, private=False)
+
+
+def test_a_plan_states_them_and_a_budget_that_cannot_hold_them_is_refused():
+    assert need(800, 4 * GIB).memory_bytes > 1.6 * GIB  # a node took 1,703 MiB
+    assert not need(800, 4 * GIB).doubt
+    assert "may pass its `memory_bytes`" in need(800, GIB).doubt
+    short = need(800, GIB // 2)
+    assert "lower k" in short.lack
+    assert not need(800, short.memory_bytes).doubt
+
+
+@pytest.mark.parametrize(("k", "budget_bytes", "columns"), [(200, 2**20, 8000), (1024, GIB, 1100)])
+def test_a_usual_k_or_a_narrow_dataset_is_not(k, budget_bytes, columns):
+    assert need(k, budget_bytes, columns).fits
+
+
+def test_a_site_keeps_no_mix_of_an_earlier_round(monkeypatch):
+    held, step = [], loop._step
+
+    def counted(rows, sums, round, state, decision):
+        held.append(sum(mix._value is not None for mix in state.mixes))
+        step(rows, sums, round, state, decision)
+
+    monkeypatch.setattr(loop, "_step", counted)
+    fit([tastes(500, 400, 10)] * 2, 4, SolverSettings(rounds=4))
+    assert held == [0] * 8
