@@ -231,3 +231,11 @@ def test_a_load_without_a_checksum_is_still_known_by_its_lines(site, monkeypatch
         site.load(LINES, op="add", **NIGHT)
     assert not site.load(LINES, op="add", **NIGHT).corrected
     site.check(LINES)
+
+
+def test_a_full_day_is_not_corrected_as_if_its_older_rows_came_back(site):
+    site.declare(YESTERDAY)
+    site.load(LINES, day=YESTERDAY, load_id="night", full=True)
+    with pytest.raises(Conflict, match="correct it with --full"):
+        site.load(OTHER, day=YESTERDAY, load_id="night", correct=True)
+    site.check(LINES)

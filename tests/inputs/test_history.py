@@ -320,3 +320,31 @@ def test_a_rerun_frees_the_label_of_a_history_whose_first_day_has_left(site, mon
         load(site, history(LINES), seal="all", on_progress=die)
     assert not load(site, history(LINES), seal="all").seal_held
     site.check(KEPT, site.cut(site.sealed("all").time_us))
+
+
+def test_a_loader_whose_clock_is_ahead_leaves_out_no_day_of_the_window(site, monkeypatch):
+    site.declare(TODAY)
+    set_loaders_day(monkeypatch, ago(-2))
+    load(site, history(LINES))
+    site.check(KEPT)
+
+
+def test_a_day_that_a_waiting_job_still_reads_is_loaded(site, monkeypatch):
+    async def since_yesterday(_, now_us):
+        return now_us - 86_400_000_000
+
+    site.declare(TODAY)
+    monkeypatch.setattr("farspan.rows.writing.today.Today._needed_from_us", since_yesterday)
+    assert not load(site, history(LINES)).expired_lines
+    assert site.client.holdings("d").days[0] == ago(6)
+
+
+def test_a_load_with_an_id_like_a_day_s_is_no_part_of_the_history(site):
+    site.declare(TODAY)
+    load(site, history(first := [("u", "a", 1, ago(1))]), load_id="h")
+    site.load([("v", "a", 1)], load_id=f"h@{TODAY}", day=TODAY)
+    load(site, history(first), load_id="h")
+    load(site, history([("u", "b", 1, ago(1))]), load_id="h", correct=True)
+    with pytest.raises(Conflict, match="a separate load"):
+        load(site, history([("u", "c", 1, TODAY)]), load_id="h", correct=True)
+    site.check([("u", "b", 1), ("v", "a", 1)])

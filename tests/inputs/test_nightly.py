@@ -12,7 +12,7 @@ from farspan.cli.nightly import _load_night
 from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.inputs import files, nights
 from farspan.rows.table import night_names
-from tests.inputs.site import TODAY, write_csv
+from tests.inputs.site import TODAY, with_and_without_days, write_csv
 
 
 def lay_out(folder, *paths):
@@ -46,6 +46,7 @@ def anywhere(request, monkeypatch):
         (["2027-01-04/a.csv", "items.csv", "archive/2027-01-03/a.csv"], True),
         (["2027-01-04/_delta_log/0.json"], True),
         (["README"], True),
+        (["done/plays-2027-01-04.csv"], True),
         (["2027-01-05/a.csv"], False),
         (["2027-01-05/_SUCCESS"], False),
     ],
@@ -62,6 +63,7 @@ def test_a_night_is_empty_if_a_listing_shows_it(tmp_path, anywhere, paths, empty
         "day=2027-01-04/a.parquet",
         "part-0.parquet",
         "2027-01-05.csv",
+        "web/plays-2027-01-05.csv",
         "20270105/a.csv",
         ".2027-01-05.tmp/a.csv",
         "2027/01/05/a.csv",
@@ -194,8 +196,18 @@ def test_a_late_night_is_refused_whatever_its_name(site, gate, tmp_path, name):
     site.check([("ann", "a", 7)])
 
 
-def test_a_mistyped_year_stops_no_night(site, tmp_path):
+def test_neither_a_mistyped_year_nor_another_load_s_id_stops_a_night(site, tmp_path):
     site.declare()
     for value, night in enumerate(["2096-01-05", "2026-01-06"], 1):
+        site.load([("ann", "b", 1)], load_id=f"until-2026-06-0{value}")
         run_night(site, tmp_path, night, [("ann", "a", value)])
     site.check([("ann", "a", 2)])
+
+
+@with_and_without_days
+def test_the_late_export_of_a_night_that_adds_is_added(site, tmp_path, day):
+    site.declare(day)
+    assert not run_night(site, tmp_path, str(TODAY), op="add")
+    site.load([("ann", "a", 1)], day=day and TODAY)
+    run_night(site, tmp_path, str(TODAY), [("ann", "b", 1)])
+    site.check([("ann", "a", 1), ("ann", "b", 1)])

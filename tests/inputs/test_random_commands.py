@@ -5,6 +5,7 @@ For more seeds, set FARSPAN_SEEDS to a range such as 100:200.
 
 import random
 from collections import Counter, defaultdict
+from contextlib import suppress
 from dataclasses import dataclass, replace
 
 import pytest
@@ -235,6 +236,35 @@ class Loaders:
             for user in chance.sample(USERS[:60], 35)
         ]
         return replace(command, lines=tuple(lines))
+
+
+class Adders(Loaders):
+    """Most loads add to a few days, and erasures come as files whose loaders may die."""
+
+    def load(self):
+        op, day = self.chance.choices(["add", "replace"], [9, 1])[0], self._day()
+        day, load_id = self.chance.choice([day, "column"]), f"load{len(self.commands)}"
+        self.run(self._with_lines(Command(load_id, (), op, False, None, day)))
+        self.chance.choice([self.fold, self.erase, self.check])()
+
+    def erase(self):
+        def on_progress(stage, share):
+            if stage == "saving" and self.chance.random() < 0.2:
+                raise Died
+
+        users = [self.chance.choice(USERS[:40]), *USERS[60:]]
+        with suppress(Died):
+            self.site.load([(user, "a", 1) for user in users], op="erase", on_progress=on_progress)
+            self.model.erased |= set(users)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_additions_share_days_while_files_of_users_are_erased(site, seed):
+    site.client.create_dataset("d", items=["a", "b", "c"], window_days=DAYS)
+    loaders = Adders(site, seed, True)
+    for _ in range(STEPS // 2):
+        loaders.step()
+    assert loaders.tally["corrected"], loaders.tally
 
 
 @with_and_without_days

@@ -44,6 +44,7 @@ ALLOWED = {
         "POST /v1/datasets/{dataset}/loads",
         "PUT /v1/datasets/{dataset}/loads/{load}/batches/{number}",
         "POST /v1/datasets/{dataset}/loads/{load}/commit",
+        "GET /v1/datasets/{dataset}/first-day",
         "POST /v1/datasets/{dataset}/histories",
         "POST /v1/datasets/{dataset}/histories/{load}/commit",
         "PUT /v1/datasets/{dataset}/readmissions/{id}",

@@ -378,6 +378,34 @@ def test_reruns_repair_a_merged_file_that_had_a_corrected_load(
     with_dataset(story, window_days=window_days)
 
 
+@pytest.mark.parametrize("window_days", [None, 5])
+@pytest.mark.parametrize("attempts", [1, 2])
+def test_a_rerun_gives_up_a_lost_file_that_had_only_corrected_lines(
+    with_dataset, monkeypatch, window_days, attempts
+):
+    monkeypatch.setattr(compaction, "SMALL_SEGMENTS", 2)
+
+    async def story(site, rows):
+        night = {"id": "night", "day": today() if window_days else None, "correct": True}
+        for number in range(attempts):
+            await run_load(rows, one(f"wrong{number}"), **night)
+        early = await rows.cut("d", None, "early")
+        await eventually(lambda: rows.holdings("d").segments == 1)
+        (file,) = rows.store.state.files.values()
+        await run_load(rows, MANY, 2, **night)
+        waiting = await rows.cut("d", None, "waiting")
+        destroy(site, file)
+        await eventually(lambda: rows.holdings("d").unreadable)
+        assert rows.holdings("d").loads_to_send == ["night"]
+        await run_load(rows, MANY, 2, **night)
+        assert not rows.holdings("d").unreadable
+        assert await snapshot(rows, waiting) == expected_rows([MANY])
+        with pytest.raises(Refused, match="reload of lost rows"):
+            await snapshot(rows, early)
+
+    with_dataset(story, window_days=window_days)
+
+
 def test_a_repair_ends_even_if_its_last_load_comes_as_a_correction(with_dataset, monkeypatch):
     monkeypatch.setattr(compaction, "SMALL_SEGMENTS", 2)
 

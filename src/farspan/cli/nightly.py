@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable
+from datetime import UTC, datetime
 from functools import partial
 from typing import TYPE_CHECKING, Annotated, Literal, TypeVar
 
@@ -122,7 +123,7 @@ def _load_night(
     **options: object,
 ) -> "Loaded | History | None":
     """None if the night has no files, and is only sealed."""
-    from farspan.client.loading import save_nothing
+    from farspan.client.loading import Run, save_nothing
     from farspan.client.rows import RowsClient
     from farspan.inputs import nights
     from farspan.inputs.files import shown
@@ -133,16 +134,27 @@ def _load_night(
     if not (window_days or options["day_column"]):
         options["as_of"] = nights.export_day(night) if ordered else nights.day_in(night)
         options["night"] = ordered
+        if options["op"] == "add" and not day:  # a day may have several nights with equal lines
+            options["any_day"] = True
     elif not options["day_column"]:
         options["day"] = day or night
+    nothing, adds, replay = (
+        partial(save_nothing, rows, dataset),
+        f"{night}@add",
+        bool(options["replay"]),
+    )
     if _persist(partial(nights.is_empty, folder, night)):
         note(f"{shown(files)} has no files, so this site takes part with the rows that it has")
+        if options["op"] == "add" and not options["day_column"]:  # so that a late export adds too
+            today = datetime.now(UTC).date() if window_days else None
+            _persist(partial(nothing, Run(op="add", load_id=adds, day=today, replay=replay)))
         _persist(partial(rows.seal_if_whole, dataset, night))
         if ordered and not day:  # then only its place among the loads tells that an export is late
-            _persist(partial(save_nothing, rows, dataset, night, bool(options["replay"])))
+            _persist(partial(nothing, Run(load_id=night, replay=replay)))
         return None
     if not (options["op"] or _persist(partial(rows.loads, dataset, night))):
-        options["op"] = "replace"  # even if an erasure is named after the night too
+        # It is given even if an erasure is named after the night too.
+        options["op"] = "add" if _persist(partial(rows.loads, dataset, adds)) else "replace"
     options |= {"load_id": night, "correct": True, "seal": night}
     attempt = partial(load, connection, dataset, [files], quiet, **options)
     if unknown_items:

@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec import Struct, structs
 
-from farspan.client import loading
+from farspan.client import loading, streams
 from farspan.client.connection import Connection
 from farspan.client.loading import Loaded, OnProgress, Run, Skipped
 from farspan.client.rows import RowsClient
@@ -73,21 +73,43 @@ def ingest_history(
         raise BadInput("--day-column dates each line, so leave out --day, --as-of and --op erase")
     today, found = datetime.now(UTC).date(), rows.dataset(dataset)
     found.check_day(today, run.op)
-    first = today - timedelta(found.window_days or 0)
+    # A line is left out only if it is too old by this machine's clock, and for the site's jobs.
+    first = min(today - timedelta(found.window_days or 0), rows.first_day(dataset))
     earlier = rows.loads(dataset, run.load_id) if run.correct else []
     if run.correct and op is None:
         run = loading.keep_op(run, earlier)
+    if run.correct:
+        run = structs.replace(run, seen_index=max((load.index for load in earlier), default=0))
 
     options = structs.replace(options, day_column=day_column)
-    sources = open_sources(data, options, full=run.full or run.correct)
-    loading.check_not_spent(rows, dataset, sources, run)
-    for reading in (chosen := readings(sources)):
-        on_reading(reading)
-    client, columns = loading.columns_for(connection, found, sources, options, run)
-    days, expired = _split(sources, columns, first, today, partial(on_progress, "reading"))
-    if run.correct and (doubt := loading.missing_rows(sources)):
-        raise doubt
+    with streams.watching(found, data):
+        sources = open_sources(data, options, full=run.full or run.correct)
+        streams.check_not_spent(rows, found, sources, run.lasts)
+        for reading in (chosen := readings(sources)):
+            on_reading(reading)
+        client, columns = loading.columns_for(connection, found, sources, options, run)
+        days, expired = _split(sources, columns, first, today, partial(on_progress, "reading"))
+        if run.correct and (doubt := loading.missing_rows(sources)):
+            raise doubt
+        if datetime.now(UTC).date() > today:
+            first = max(first, rows.first_day(dataset))
+        expired += sum(len(lines) for day in sorted(days) if day < first for lines in days.pop(day))
+        if expired and not days:
+            raise BadInput(f"every line is of a day before {first}, where dataset {dataset} begins")
+        saved = _save(client, dataset, days, first, columns, run, key_prefix, on_progress)
+        return structs.replace(saved, expired_lines=saved.expired_lines + expired, readings=chosen)
 
+
+def _save(
+    client: RowsClient,
+    dataset: str,
+    days: dict[date, list[pa.RecordBatch]],
+    first: date,
+    columns: Columns,
+    run: Run,
+    key_prefix: str,
+    on_progress: OnProgress,
+) -> History:
     def lines_of(day: date | None) -> Staged:
         """Sorted anew each time, so that only one day is in memory."""
         batches = days.get(day, []) if day else []
@@ -100,11 +122,6 @@ def ingest_history(
         content, checksum, bounds = staged.content, staged.checksum, staged.bounds
         declared_days.append(DayLines(day=day, content=content, checksum=checksum, bounds=bounds))
         skipped[day], width = Skipped.of(staged), max(width, staged.width)
-    first += max(datetime.now(UTC).date() - today, timedelta(0))  # midnight may have passed
-    expired += sum(len(lines) for day in sorted(days) if day < first for lines in days.pop(day))
-    if expired and not days:
-        raise BadInput(f"every line is of a day before {first}, where dataset {dataset} begins")
-    assert run.op != "erase"
     request = HistoryRequest(
         op=run.op,
         columns=columns.count,
@@ -114,10 +131,13 @@ def ingest_history(
         seal=run.seal,
         replay=run.replay,
         index_base=lines_of(None).index_base,
-        seen_index=max((load.index for load in earlier), default=0) if run.correct else None,
+        seen_index=run.seen_index,
         days=[each for each in declared_days if each.day in days],
         first_day=first,
     )
+    trial = partial(client.begin_history, dataset, request, trial=True)
+    unlike = loading.false_repeats(client, dataset, run, trial, lambda load: lines_of(load.day))
+    request = structs.replace(request, unlike=unlike)
     if width > columns.count:  # new items stay for good
         client.begin_history(dataset, request, trial=True)
     added = loading.add_unknown_items(client, dataset, columns, width)
@@ -125,7 +145,7 @@ def ingest_history(
     request = structs.replace(request, columns=client.dataset(dataset).columns)
     begun = client.begin_history(dataset, request)
     taken = {load.day for load in begun}  # midnight may have passed at the site since
-    expired += sum(len(lines) for day in days.keys() - taken for lines in days[day])
+    expired = sum(len(lines) for day in days.keys() - taken for lines in days[day])
     saved = loading.finish(client, dataset, begun, lambda load: lines_of(load.day), on_progress)
     loads = [
         loading.summary(dataset, before, load, skipped.get(load.day, Skipped({}, 0)))
@@ -133,7 +153,7 @@ def ingest_history(
         if load.day in days or load.corrects
     ]
     held = loading.is_held(client, dataset, run.seal)
-    return History(dataset, loads, expired, added, chosen, seal_held=held)
+    return History(dataset, loads, expired, added, [], seal_held=held)
 
 
 def _split(

@@ -12,18 +12,28 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from farspan.client import streams
 from farspan.client.connection import Connection
 from farspan.client.rows import RowsClient, as_day, random_id
 from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.inputs.columns import Columns
 from farspan.inputs.entries import Source
 from farspan.inputs.folders import may_have_failed
+from farspan.inputs.ids import hash_texts, scramble
 from farspan.inputs.options import ReadOptions, UnknownItems
 from farspan.inputs.partitions import check_day
 from farspan.inputs.pool import Pool
 from farspan.inputs.sources import check_row_order, open_sources, readings
 from farspan.inputs.staging import Staged
-from farspan.rows.api import LOAD_NAME, Dataset, Load, LoadRequest, RowNumbers
+from farspan.rows.api import (
+    LOAD_NAME,
+    OTHER_ROWS,
+    Dataset,
+    Load,
+    LoadRequest,
+    RowNumbers,
+    id_of_erased,
+)
 from farspan.rows.batch import WAITING, Batch, Op
 from farspan.specs import Name, plain_words
 
@@ -71,7 +81,8 @@ class Run(Struct, frozen=True, kw_only=True):
     unknown_items: UnknownItems = "refuse"
     same_users: bool | None = None
     night: bool = False
-    seen_index: int | None = None  # as in `LoadRequest`
+    seen_index: int | None = None  # both as in `LoadRequest`
+    unlike: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
         for name, choices in ("op", get_args(Op)), ("unknown_items", get_args(UnknownItems)):
@@ -97,6 +108,11 @@ class Run(Struct, frozen=True, kw_only=True):
                 "an erasure has no date, so leave out --as-of; "
                 "its keys stay out of every load until `farspan rows readmit`"
             )
+
+    @property
+    def lasts(self) -> bool:
+        """Whether it would stand for an export even without rows."""
+        return bool(self.load_id or self.seal or self.full or self.op == "erase")
 
 
 def silent(stage: str, share: float) -> None:
@@ -166,6 +182,8 @@ def ingest(
         same_users=same_users,
         night=night,
     )
+    if options.day_column is not None:
+        raise BadInput("to date each line, pass day_column to `ingest`, and not in ReadOptions")
     declared = RowsClient(connection).dataset(dataset)
     declared.check_day(run.day, run.op)
     if correct:
@@ -176,19 +194,23 @@ def ingest(
             _check_no_erasure(RowsClient(connection, declared.meant), dataset, run)
         run = run if op else keep_op(run, earlier)
 
-    sources = open_checked(data, options, run)
-    check_not_spent(RowsClient(connection), dataset, sources, run)
-    for reading in (chosen := readings(sources)):
-        on_reading(reading)
-    client, columns = columns_for(connection, declared, sources, options, run)
-    staged = Staged(sources, columns, run.op, key_prefix, partial(on_progress, "reading"))
+    with streams.watching(declared, data):
+        sources = open_checked(data, options, run)
+        streams.check_not_spent(RowsClient(connection), declared, sources, run.lasts)
+        for reading in (chosen := readings(sources)):
+            on_reading(reading)
+        client, columns = columns_for(connection, declared, sources, options, run)
+        staged = Staged(sources, columns, run.op, key_prefix, partial(on_progress, "reading"))
 
-    if op == "erase":
-        return replace(_erase(client, dataset, staged, run, on_progress), readings=chosen)
-    try_out(client, dataset, staged, run)
-    added = add_unknown_items(client, dataset, columns, staged.width)
-    loaded = save(client, dataset, staged, run, on_progress)
-    return replace(loaded, readings=chosen, columns_added=added)
+        if op == "erase":
+            return replace(_erase(client, dataset, staged, run, on_progress), readings=chosen)
+        trial = partial(begin, client, dataset, staged, run, trial=True)
+        unlike = false_repeats(client, dataset, run, lambda: [trial()], lambda load: staged)
+        run = replace(run, unlike=unlike)
+        try_out(client, dataset, staged, run)
+        added = add_unknown_items(client, dataset, columns, staged.width)
+        loaded = save(client, dataset, staged, run, on_progress)
+        return replace(loaded, readings=chosen, columns_added=added)
 
 
 def keep_op(correction: Run, earlier: Sequence[Load]) -> Run:
@@ -206,7 +228,7 @@ def keep_op(correction: Run, earlier: Sequence[Load]) -> Run:
 
 def _check_no_erasure(client: RowsClient, dataset: str, correction: Run) -> None:
     """An erasure is no load, so its correction would save the rows that it means to erase."""
-    first = client.receipt(dataset, f"{correction.load_id}:0")
+    first = client.receipt(dataset, id_of_erased(correction.load_id or "", 0))
     if first and first.op == "erase":
         raise Conflict(
             f"{correction.load_id} is the id of an erasure, which cannot be corrected; erase "
@@ -223,17 +245,6 @@ def open_checked(data: Any, options: ReadOptions, run: Run) -> list[Source]:
             for values in source.partitions:
                 check_day(source.name, values, run.day)
     return sources
-
-
-def check_not_spent(client: RowsClient, dataset: str, sources: Sequence[Source], run: Run) -> None:
-    """A spent stream looks like an empty one, so neither may stand for an export."""
-    spent = [each.name for each in sources if each.maybe_spent]
-    lasts = run.load_id or run.seal or run.full or run.op == "erase" or len(sources) > 1
-    if spent and (lasts or not all(load.committed for load in client.loads(dataset))):
-        raise BadInput(
-            f"{spent[0]} is a stream without rows, which may have been read before; "
-            "open its input again, or if there really are no rows, pass an empty table"
-        )
 
 
 def columns_for(
@@ -253,6 +264,47 @@ def columns_for(
     if len(items) != declared.columns:  # it grew meanwhile
         client = RowsClient(connection, client.dataset(declared.name).meant)
     return client, Columns(len(items), items, base, run.unknown_items)
+
+
+def false_repeats(
+    client: RowsClient,
+    dataset: str,
+    run: Run,
+    trial: Callable[[], list[Load]],
+    lines_of: Callable[[Load], Staged],
+) -> tuple[str, ...]:
+    """The ids of the loads that the site would take this one to repeat, but that had other lines.
+
+    A load from before 0.8.0 has no checksum, but the site has the digests of its batches. Those
+    depended on the lines' order wherever fractions were summed, so such batches prove nothing.
+    """
+
+    def differs(load: Load) -> bool:
+        (staged := lines_of(load)).split_at(load.bounds)
+        for number in range(load.batches):
+            batch = _as_stored(client, dataset, load, staged.columns, staged.batch(number))
+            try:
+                client.stage_batch(dataset, load, number, batch)
+            except Conflict as error:
+                if OTHER_ROWS not in str(error):
+                    raise
+                if not _sums_fractions(batch):
+                    return True
+        return False
+
+    earlier = client.loads(dataset, run.load_id) if run.load_id else []
+    if not (weak := {load.id for load in earlier if load.committed and not load.checksum}):
+        return ()
+    repeated = (load for load in trial() if load.committed and load.id in weak and load.bounds)
+    return tuple(load.id for load in repeated if differs(load))
+
+
+def _sums_fractions(batch: Batch) -> bool:
+    keys = np.repeat(scramble(hash_texts(batch.keys)), np.diff(batch.indptr))
+    pairs = keys + batch.indices.astype(np.uint64)
+    _, places, counts = np.unique(pairs, return_inverse=True, return_counts=True)
+    values = batch.values[counts[places] > 1]
+    return not np.array_equal(values, np.rint(values)) or np.abs(values).sum() >= 2**52
 
 
 def try_out(client: RowsClient, dataset: str, staged: Staged, run: Run) -> None:
@@ -336,17 +388,15 @@ def is_held(client: RowsClient, dataset: str, label: str | None) -> bool:
     return label is not None and not client.sealed(dataset, label)
 
 
-def save_nothing(client: RowsClient, dataset: str, load_id: str, replay: bool) -> None:
+def save_nothing(client: RowsClient, dataset: str, run: Run) -> None:
     """Give an id without a load an empty one, which any later lines of that id must correct."""
-    if not client.loads(dataset, load_id):
-        run = Run(load_id=load_id, replay=replay, seen_index=0)
-        save(client, dataset, Staged([], Columns(0)), run)
+    if not client.loads(dataset, run.load_id):
+        save(client, dataset, Staged([], Columns(0), run.op), replace(run, seen_index=0))
 
 
 def begin(client: RowsClient, dataset: str, staged: Staged, run: Run, trial: bool = False) -> Load:
     """Open the load, or find it again. A `trial` changes nothing."""
-    assert staged.op != "erase"
-    rows, prefix = staged.numbered_rows, staged.key_prefix
+    rows, prefix = (0 if staged.op == "erase" else staged.numbered_rows), staged.key_prefix
     request = LoadRequest(
         op=staged.op,
         content=staged.content,
@@ -364,6 +414,7 @@ def begin(client: RowsClient, dataset: str, staged: Staged, run: Run, trial: boo
         replay=run.replay,
         index_base=staged.index_base,
         seen_index=run.seen_index,
+        unlike=run.unlike,
         night=run.night and staged.op == "replace",
     )
     return client.begin_load(dataset, request, trial=trial)
@@ -462,14 +513,21 @@ def seal_unless_held(client: RowsClient, dataset: str, label: str) -> bool:
 def _erase(
     client: RowsClient, dataset: str, staged: Staged, run: Run, on_progress: OnProgress
 ) -> Loaded:
-    """Each batch is an erasure of its own, since none should wait for the others."""
-    load_id, receipts, earlier = run.load_id or random_id("erase"), [], 0
-    for number in range(len(staged)):
-        earlier += client.receipt(dataset, batch_id := f"{load_id}:{number}") is not None
-        receipts.append(client.put(dataset, batch_id, staged.batch(number)))
-        on_progress("saving", len(receipts) / len(staged))
+    """One batch commits by itself, and several commit together."""
+    name, numbers = run.load_id or random_id("erase"), range(len(staged))
+    earlier = sum(bool(client.receipt(dataset, id_of_erased(name, n))) for n in numbers)
+    if len(staged) > 1 and not earlier:
+        begun = begin(client, dataset, staged, replace(run, correct=False, seen_index=None))
+        (load,) = finish(client, dataset, [begun], lambda load: staged, on_progress)
+        name, rows, earlier = run.load_id or load.id, load.rows, load.batches - len(begun.missing)
+        receipts = [client.receipt(dataset, id_of_erased(name, n)) for n in range(load.batches)]
+    else:  # this also finishes an erasure of which an earlier release saved some batches
+        receipts = []
+        for number in numbers:
+            receipts.append(client.put(dataset, id_of_erased(name, number), staged.batch(number)))
+            on_progress("saving", len(receipts) / len(staged))
+        rows = sum(each.rows for each in receipts if each)
     held = run.seal is not None and not seal_unless_held(client, dataset, run.seal)
-    counts = [each.found for each in receipts if each.found is not None]
-    rows, found = sum(each.rows for each in receipts), sum(counts)
-    loaded = Loaded(dataset, load_id, "erase", rows, 0, len(receipts), earlier, seal_held=held)
-    return replace(loaded, found=found if len(counts) == len(receipts) else None)
+    counts = [each.found for each in receipts if each and each.found is not None]
+    loaded = Loaded(dataset, name, "erase", rows, 0, len(receipts), earlier, seal_held=held)
+    return replace(loaded, found=sum(counts) if len(counts) == len(receipts) else None)

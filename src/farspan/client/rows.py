@@ -171,6 +171,14 @@ class RowsClient:
         path, query = url("datasets", dataset, "histories"), {"trial": trial or None}
         return self._call("POST", path, list[Load], json=request, query=query)
 
+    def first_day(self, dataset: str) -> date:
+        """The oldest day of its window that a job may still read."""
+        path, timeout_s = (
+            url("datasets", dataset, "first-day"),
+            self._connection.timeout_s + OWNER_S,
+        )
+        return self._call("GET", path, date, timeout_s=timeout_s)
+
     def commit_history(self, dataset: str, day: Load) -> list[Load]:
         """Like `commit_load`, for all open days of a history or none, given one of them."""
         path = url("datasets", dataset, "histories", day.name, "commit")

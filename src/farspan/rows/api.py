@@ -1,7 +1,7 @@
 """What clients and other services send to the row service, and what they get back."""
 
 from datetime import date
-from typing import Annotated, Any, Literal, NamedTuple
+from typing import Annotated, Any, NamedTuple
 
 import numpy as np
 from msgspec import Meta, Struct, field
@@ -22,6 +22,7 @@ MEANT_HEADER = "Farspan-Dataset"
 BatchId = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.:@=+-]{0,199}\Z")]
 LOAD_NAME = r"[A-Za-z0-9][A-Za-z0-9_.@=+-]{0,149}"
 NO_LINES = "0" * 17  # the `content` of a load without lines
+OTHER_ROWS = "had other rows in that batch"  # ends the error for a false repeat of a committed one
 MAX_WINDOW_DAYS = 3660
 LoadName = Annotated[str, Meta(pattern=rf"\A{LOAD_NAME}\Z")]
 WindowDays = Annotated[int, Meta(ge=1, le=MAX_WINDOW_DAYS)]
@@ -110,7 +111,7 @@ Bounds = Annotated[
 class LoadSettings(Spec, frozen=True, kw_only=True):
     """Declares a load. Declaring it again finds the same one, and what it still lacks."""
 
-    op: Literal["replace", "add"]
+    op: Op
     columns: Annotated[int, Meta(ge=0, le=MAX_COLUMNS)]  # the dataset's, as the loader saw it
     id: LoadName | None = None  # `add` and `correct` need one
     correct: bool = False  # it may take the place of other lines of its id
@@ -120,6 +121,8 @@ class LoadSettings(Spec, frozen=True, kw_only=True):
     index_base: Annotated[int, Meta(ge=-(2**62), le=2**62)] | None = None  # of tables' item numbers
     # Of a correction: the `index` of its id's newest load (0 if none) before it read its files.
     seen_index: Annotated[int, Meta(ge=0, le=2**62)] | None = None
+    # The ids of loads without a checksum that have its `content`, but other batches.
+    unlike: Annotated[tuple[LoadName, ...], Meta(max_length=MAX_WINDOW_DAYS + 2), ADDED] = ()
 
 
 class RowNumbers(Spec, frozen=True, kw_only=True):
@@ -197,6 +200,11 @@ class Load(Struct, frozen=True, kw_only=True):
     def has_lines_of(self, other: "Load | LoadRequest") -> bool:
         same = (self.op, self.day, self.content) == (other.op, other.day, other.content)
         return same and len({self.checksum, other.checksum} - {""}) < 2
+
+
+def id_of_erased(erasure: str, number: int) -> str:
+    """The id of one of an erasure's batches."""
+    return f"{erasure}:{number}"
 
 
 def id_of_day(history: str, day: date | None) -> str:

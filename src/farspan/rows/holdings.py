@@ -21,6 +21,8 @@ def holdings_of(store: Store, ledger: Ledger) -> Holdings:
     is_safe, unreadable = log.placement().is_safe, sum(n for nodes, n in holders if not nodes)
     lost = losses.unreadable(state, ledger.segments, live) if unreadable else []
     wanted, enough = losses.to_send(state, ledger, lost)
+    loads = [each.load for each in wanted if each.load]
+    loads += losses.corrections_of(ledger, losses.needless(state, ledger, lost))
     return Holdings(
         ledger.dataset,
         batches=len(ledger.receipts),
@@ -36,7 +38,7 @@ def holdings_of(store: Store, ledger: Ledger) -> Holdings:
         days=sorted(filter(None, ledger.days())),
         lost_awaited=len(losses.unreadable(state, ledger.awaited_files(), live)),
         unreadable_days=sorted(filter(None, {ledger.segments[file].day for file in lost})),
-        loads_to_send=list(dict.fromkeys(each.load for each in wanted if each.load and enough)),
+        loads_to_send=list(dict.fromkeys(loads)) if enough else [],
     )
 
 

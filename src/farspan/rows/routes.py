@@ -220,7 +220,7 @@ def add_routes(rows: "RowService") -> None:
             await read_json(request, LoadRequest, MAX_LOAD_JSON_BYTES),
             query(request, _BeginQuery).trial,
         )
-        async with loading(request, dataset) as meant:
+        async with (erasing if load.op == "erase" else loading)(request, dataset) as meant:
             return await rows.begin(dataset, load, meant, trial)
 
     @route("PUT", "/loads/{load}/batches/{number}", "loader")
@@ -228,14 +228,18 @@ def add_routes(rows: "RowService") -> None:
         load_id, options = _load_id(request), query(request, _LoadQuery)
         number = int(path_value(request, "number", _BatchNumber))
         batch = await read_batch(request)
-        await loadable(request, dataset)
+        await (generation if batch.op == "erase" else loadable)(request, dataset)
         await rows.stage(dataset, load_id, options.ticket, number, batch, options.waiting)
 
     @route("POST", "/loads/{load}/commit", "loader")
     async def commit_load(request: web.Request, dataset: str) -> object:
         load_id, ticket = _load_id(request), query(request, _LoadQuery).ticket
-        async with loading(request, dataset):
+        async with (erasing if rows.is_erasure(dataset, load_id) else loading)(request, dataset):
             return await rows.commit(dataset, load_id, ticket)
+
+    @route("GET", "/first-day", "loader")
+    async def first_day(request: web.Request, dataset: str) -> object:
+        return await rows.first_day(dataset)
 
     @route("POST", "/histories", "loader")
     async def begin_history(request: web.Request, dataset: str) -> object:

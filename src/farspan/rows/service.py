@@ -24,7 +24,7 @@ from farspan.rows.api import (
     RowShard,
     Seal,
 )
-from farspan.rows.batch import COLUMN_LIMIT, Batch
+from farspan.rows.batch import COLUMN_LIMIT, Batch, Op
 from farspan.rows.catalogue import Catalogues
 from farspan.rows.commands.batches import SealLabel
 from farspan.rows.commands.cuts import Keep, NoteBlocking, Pin, Release, SetQuarantine, Widen
@@ -74,8 +74,8 @@ class RowService:
         self._upgrader = Upgrader(store, self._shards, timing)
         self._intake = Intake(store)
         self._batches = Batches(store, self._shards, self._intake)
-        self._loads = Loads(store, self._shards, self._intake, timing)
         self.erasing = Erasing(store, self._shards, self._intake, self._batches)
+        self._loads = Loads(store, self._shards, self._intake, self.erasing, timing)
         self.readmitting = Readmitting(store)
         host.log.table("stub_key", list[bytes], bytes, [], keep_first)  # older logs have it
         host.log.while_leader("rows.compact", Compactor(store, self._shards, timing).run)
@@ -157,11 +157,7 @@ class RowService:
         replay: bool = False,
     ) -> Receipt:
         """Store a batch that is no part of a load, and commit it. `as_of` dates its rows."""
-        if batch.op == "erase":
-            await self.store.reserves.release_where_full()
-            await self._upgrader.upgraded()
-        else:
-            await self._upgrader.ready_for_rows(dataset)
+        await self._ready_for(dataset, batch.op)
         declared = await self._intake.check(dataset, batch, day, waiting)
         self.store.state.ledger(dataset).check_generation(generation)
         if batch.op != "erase":
@@ -169,6 +165,19 @@ class RowService:
         if full_from:
             raise BadInput("an erasure cannot end a full load")
         return await self.erasing.erase(declared, batch_id, batch, erase_within_s)
+
+    async def _ready_for(self, dataset: str, op: Op) -> None:
+        if op == "erase":
+            await self.store.reserves.release_where_full()
+            await self._upgrader.upgraded()
+        else:
+            await self._upgrader.ready_for_rows(dataset)
+
+    def is_erasure(self, dataset: str, load_id: str) -> bool:
+        ledger = self.store.state.ledgers.get(dataset)
+        running = ledger and ledger.open_loads.get(load_id)
+        load = running.load if running else ledger and ledger.committed.get(load_id)
+        return bool(load and load.op == "erase")
 
     async def readmit(
         self,
@@ -191,7 +200,7 @@ class RowService:
         self, dataset: str, request: LoadRequest, generation: int | None = None, trial: bool = False
     ) -> Load:
         """Open a load, or find the one that this repeats. Its `missing` says what to stage."""
-        await self._upgrader.ready_for_rows(dataset)
+        await self._ready_for(dataset, request.op)
         return await self._loads.begin(dataset, request, generation, trial)
 
     async def stage(
@@ -204,6 +213,8 @@ class RowService:
         waiting: bool = False,
     ) -> None:
         """Store one batch of a load. No cut has it until the load commits."""
+        if batch.op == "erase":
+            await self._ready_for(dataset, batch.op)
         await self._loads.stage(dataset, load_id, ticket, number, batch, waiting)
 
     async def commit(self, dataset: str, load_id: str, ticket: str) -> Load:
@@ -221,6 +232,11 @@ class RowService:
         """Like `begin`, with a load to stage for each day. Unchanged days come as committed."""
         await self._upgrader.ready_for_rows(dataset)
         return await self._loads.begin_history(dataset, request, generation, trial)
+
+    async def first_day(self, dataset: str) -> date | None:
+        """The oldest day that a load may have, if the dataset has a window."""
+        today, _ = await self._intake.today.for_load(dataset, date.min)
+        return self.store.state.ledger(dataset).first_day(today)
 
     async def commit_history(self, dataset: str, history: str, ticket: str) -> list[Load]:
         """Like `commit`, for all of its open days or none."""

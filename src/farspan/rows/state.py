@@ -132,6 +132,8 @@ class Staged(Struct, frozen=True, array_like=True):
     index: int = 0  # of the entry that staged it
     new_at_us: int = 0  # none of its keys had a row in its day after the change with this stamp
     checked_us: int = 0  # up to this stamp, it collides with nothing that `guards` protects
+    bar: Bar | None = None  # of an erasure's batch, without a stamp
+    found: int | None = None  # as in `Purge`
 
 
 class OpenLoad(Struct):
@@ -151,6 +153,8 @@ class OpenLoad(Struct):
     numbered: RowNumbers | None = None
     collides: bool = False  # another matrix has taken its keys since it began
     night: bool = False  # as in `LoadRequest`
+    erasure: str = ""  # the caller's id for one, which takes no id from the loads
+    once: bool = False  # no other id may have added its export; 0.8.0 did not check that
     overtaken_us: int = 0  # the log's time when a change last came between its check and its commit
 
     def missing(self) -> list[int]:

@@ -4,7 +4,7 @@ import os
 from typing import Any
 
 from farspan.errors import Unavailable
-from farspan.rows.commands.batches import PutBatch, Resent, SealLabel
+from farspan.rows.commands.batches import DropCorrected, PutBatch, Resent, SealLabel
 from farspan.rows.commands.beginning import BeginHistory, BeginLoad
 from farspan.rows.commands.cuts import (
     Keep,
@@ -27,6 +27,7 @@ from farspan.rows.commands.datasets import (
     Yield,
 )
 from farspan.rows.commands.erasing import Erase, Readmit
+from farspan.rows.commands.large_erasures import CommitErasure
 from farspan.rows.commands.loads import (
     CommitHistory,
     CommitLoad,
@@ -58,7 +59,7 @@ VALIDATE = os.environ.get("FARSPAN_VALIDATE") == "1"  # see `invariants`
 
 BeforeUpgrade = Begin | EndUndo | Record | Remember | EndMend | SetSeal
 Loading = BeginLoad | BeginHistory | StageBatch | CommitLoad | CommitHistory | RefuseCorrection
-AfterUpgrade = Returned | Loading | PutBatch | Erase | Readmit | SealLabel
+AfterUpgrade = Returned | Loading | PutBatch | Erase | CommitErasure | Readmit | SealLabel
 Command = (
     BeforeUpgrade
     | Upgrade
@@ -75,6 +76,7 @@ Command = (
     | Transfer
     | Await
     | Resent
+    | DropCorrected
     | Pin
     | Widen
     | Keep

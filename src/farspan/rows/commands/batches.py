@@ -187,6 +187,20 @@ class Resent(Change):
                     Forget(self.dataset, corrected_us, corrected_us).apply(state, entry)
 
 
+class DropCorrected(Change):
+    """Give up lost files that had only corrected lines, and the cuts that would read those."""
+
+    dataset: str
+    lost: list[str]
+
+    def apply(self, state: State, entry: Entry) -> None:
+        ledger = state.ledger(self.dataset)
+        lost = [file for file in self.lost if file in ledger.segments]
+        for files, _, corrected_us in losses.needless(state, ledger, lost):
+            state.drop(ledger, [file for file in files if file in ledger.segments])
+            Forget(self.dataset, corrected_us, corrected_us).apply(state, entry)
+
+
 class SealLabel(Change):
     """The operator's word that all loads for a label are in."""
 

@@ -5,7 +5,7 @@ from itertools import pairwise
 
 from msgspec.structs import replace
 
-from farspan.errors import BadInput, NotReady
+from farspan.errors import BadInput, Conflict, NotReady
 from farspan.rows.api import (
     BUCKETS,
     NO_LINES,
@@ -39,6 +39,7 @@ class _Begin(Change):
     trial: bool = False  # only find out what would happen
     revised: bool = False  # false in the entries of earlier releases; see `legacy.declared`
     shares_days: bool = False  # as in `CommitLoad`
+    strict_ids: bool = False  # up to 0.8.0, some mix-ups of ids and of their runs were not refused
 
     def _ledger(self, state: State) -> Ledger:
         ledger, request = state.ledger(self.dataset), self.request
@@ -83,24 +84,30 @@ class _Begin(Change):
     ) -> list[Load]:
         """`earlier` has what is committed under the request's id. Only what differs is opened."""
         ledger, answers = state.ledger(self.dataset), {load.id: load for load in earlier}
-        new = [each for each in wanted if not _repeats(answers.get(each.load.id), each.load)]
+        unlike = {load.id for load in earlier if load.id in request.unlike and not load.checksum}
+        new = [
+            each
+            for each in wanted
+            if not _repeats(answers.get(each.load.id), each.load) or each.load.id in unlike
+        ]
         running = _running(ledger, request.id, wanted)
         indexes = (load.index for load in [*earlier, *(each.load for each in running)])
         overtaken = request.seen_index is not None and request.seen_index < max(indexes, default=0)
         if not new:
+            if self.strict_ids and overtaken and running:  # whose other lines would win unnoticed
+                raise _overtaken(request)
             return earlier if self.trial else self._rerun(state, entry, earlier, running, overtaken)
         for each in new:
             if before := answers.get(each.load.id) or _lacked_day(ledger, earlier, request):
                 corrections.check_declared(ledger, before, each.load, request.correct)
+                if self.strict_ids:
+                    corrections.check_stays_full(ledger, before, each.load)
                 each.load = replace(each.load, corrects=True)
                 each.corrects_us = before.time_us if each.load.history else 0
         if _resumes(running, new):
             new = list(map(_resumed, running, new))
         elif overtaken:
-            raise NotReady(
-                f"another run of load {request.id} began while this one read its files, and may "
-                "have newer ones; run this again"
-            )
+            raise _overtaken(request)
         state.check_takes(request.replay)
         # It stands for the label of the load whose place it takes, unless it names one.
         replaced = [each.load for each in running] or sorted(earlier, key=lambda e: e.time_us)
@@ -159,6 +166,7 @@ class BeginLoad(_Begin):
     """Open a load, or find the one that the request repeats."""
 
     request: LoadRequest
+    erasure: str = ""  # as in `OpenLoad`
 
     def apply(self, state: State, entry: Entry) -> Load:
         ledger = self._ledger(state)
@@ -168,12 +176,16 @@ class BeginLoad(_Begin):
             raise BadInput(f"dataset {self.dataset} has a window, so pass --day and not --as-of")
         if self.revised and request.id:
             days = corrections.days_of(ledger, request.id, self.today)
+            days = [
+                each for each in days if not (self.strict_ids and corrections.is_separate(each))
+            ]
             corrections.check_one_form(days, request.id, "with --day-column")
         new.load = replace(new.load, id=request.id or new.load.id, as_of=request.as_of)
         new.dated = exports.is_dated(request.as_of, self.today[1])
         if request.numbered:
             new.load = replace(new.load, row_prefix=request.numbered.prefix)
         new.any_day, new.numbered, new.night = request.any_day, request.numbered, request.night
+        new.once, new.erasure = self.strict_ids, self.erasure
         (load,) = self._begin(state, entry, request, [new], _committed(ledger, request.id))
         if not (load.committed or self.trial):
             note_rerun(ledger, self.request.id, load.id)
@@ -199,6 +211,8 @@ class BeginHistory(_Begin):
         corrections.check_one_form(_committed(ledger, name), name, "with one --day")
         saved = {load.day: load for load in corrections.days_of(ledger, name, self.today)}
         earlier = {day: load for day, load in saved.items() if day and day >= request.first_day}
+        if self.strict_ids:
+            earlier = {day: e for day, e in earlier.items() if _is_own(e, request, days.get(day))}
         filled = [day for day, load in earlier.items() if load.content != NO_LINES]
         if not (days or earlier):  # an empty day puts its id on record, and seals its label
             filled = [self.today[0]]
@@ -212,6 +226,22 @@ class BeginHistory(_Begin):
         if not self.trial:
             declared.drop_stand_ins(state, ledger, request, entry.time_us)
         return loads
+
+
+def _overtaken(request: LoadSettings) -> NotReady:
+    return NotReady(
+        f"another run of load {request.id} began while this one read its files, and may have newer "
+        "ones; run this again"
+    )
+
+
+def _is_own(load: Load, history: HistoryRequest, lines: DayLines | None) -> bool:
+    """Whether a load with the id of a history's day is that day, for which it has these lines."""
+    if not corrections.is_separate(load):
+        return True
+    if lines and (lines.checksum, history.op) != (load.checksum, load.op):
+        raise Conflict(f"{load.id} is the id of a separate load; give this history another --id")
+    return lines is not None
 
 
 def _committed(ledger: Ledger, load_id: str | None) -> list[Load]:
@@ -250,7 +280,7 @@ def _resumes(running: list[OpenLoad], new: list[OpenLoad]) -> bool:
         return a.has_lines_of(b) and len(forms) == 1
 
     return len(running) == len(new) and all(
-        same(a.load, b.load) for a, b in zip(running, new, strict=True)
+        same(a.load, b.load) and a.erasure == b.erasure for a, b in zip(running, new, strict=True)
     )
 
 

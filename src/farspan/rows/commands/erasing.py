@@ -66,6 +66,10 @@ class Erase(OneBatch):
         if self.bars_seen and any(bar.from_day for bar in ledger.bars[self.bars_seen :]):
             return None
         check_fresh(state, self.saved.file)
+        return self.record(state, entry, add_file(state, self.saved.file))
+
+    def record(self, state: State, entry: Entry, file: str) -> Receipt:
+        ledger = self.ledger(state)
         now_us, keys, holding = self.when.stamp(ledger, entry), self.keys, set(self.holding)
         purge = Purge(now_us, self.saved.rows, self.asked_us, self.within_us, found=self.found)
         ledger.purges[self.batch_id] = purge
@@ -78,7 +82,7 @@ class Erase(OneBatch):
             state.unstage(load, stale)
         receipt = self.receipt("erase", entry.index, now_us)
         receipt = replace(receipt, erased_by_us=purge.deadline_us, found=self.found)
-        enter(ledger, [(add_file(state, self.saved.file), receipt)])
+        enter(ledger, [(file, receipt)])
         return receipt
 
 

@@ -10,7 +10,7 @@ from farspan.rows.api import Load, Receipt
 from farspan.rows.commands.base import Change, add_file, check_fresh, keep_newest
 from farspan.rows.commands.batches import Saved, When, enter, note_rows, stop_full_loads
 from farspan.rows.legacy import declared
-from farspan.rows.state import Ledger, OpenLoad, Retirement, Staged, State
+from farspan.rows.state import Bar, Ledger, OpenLoad, Retirement, Staged, State
 from farspan.rows.table import corrections, exports, guards, labels, losses
 from farspan.sitelog.table import Entry
 
@@ -24,8 +24,10 @@ class StageBatch(Change):
     number: int
     saved: Saved
     bars_seen: int  # that were searched for its keys
-    new_at_us: int = 0  # both as in `Staged`
+    new_at_us: int = 0  # this and the rest as in `Staged`
     checked_us: int = 0
+    bar: Bar | None = None
+    found: int | None = None
 
     def apply(self, state: State, entry: Entry) -> bool:
         """False if an erasure or a readmission has come between."""
@@ -39,13 +41,14 @@ class StageBatch(Change):
                     f"load {self.load_id} of dataset {self.dataset} has other rows in that batch"
                 )
             return True
-        if self.bars_seen != len(ledger.bars):
+        later = ledger.bars[self.bars_seen :]
+        if any(each.from_day for each in later) if self.bar else self.bars_seen != len(ledger.bars):
             return False
         check_fresh(state, saved.file)
         counts = saved.rows, saved.entries, saved.erased_rows, saved.waiting_width
         file = add_file(state, saved.file)
         load.staged[self.number] = Staged(
-            file, *counts, entry.index, self.new_at_us, self.checked_us
+            file, *counts, entry.index, self.new_at_us, self.checked_us, self.bar, self.found
         )
         load.touched_us = entry.time_us
         return True
@@ -80,9 +83,7 @@ class _Commit(Change):
         for running in days:
             check_may_commit(ledger, running, revised, shares_days)
         for running in days:
-            numbers = {part.file: number for number, part in running.staged.items()}
-            lost = (numbers[file] for file in losses.unreadable(state, numbers, self.members))
-            state.unstage(running, running.staged.keys() & {*lost, *short.get(running.load.id, ())})
+            send_back_unsafe(state, running, self.members, short.get(running.load.id, ()))
             if revised and corrections.needs_new_keys(ledger, running):
                 last_us, parts = ledger.writers_of(running.load.day).last_us, running.staged.items()
                 state.unstage(running, [n for n, part in parts if part.new_at_us < last_us])
@@ -262,6 +263,15 @@ def _no_longer_open(ledger: Ledger, load_id: str) -> Conflict:
     )
 
 
+def send_back_unsafe(
+    state: State, running: OpenLoad, members: list[str], short: Sequence[int]
+) -> None:
+    """Unstage the batches that are lost, or `short` of a copy."""
+    numbers = {part.file: number for number, part in running.staged.items()}
+    lost = (numbers[file] for file in losses.unreadable(state, numbers, members))
+    state.unstage(running, running.staged.keys() & {*lost, *short})
+
+
 def _is_overtaken(ledger: Ledger, running: OpenLoad, checked_us: int, entry: Entry) -> bool:
     """Whether a change has followed its check. If so, the next check begins there."""
     if overtaken := guards.last_change_us(ledger, running) > checked_us:
@@ -298,3 +308,5 @@ def check_may_commit(ledger: Ledger, running: OpenLoad, revised: bool, shares_da
     if not running.any_day:
         drops_before_us = running.since_us if load.full else 0
         exports.check_not_late(ledger, load.op, load.as_of, exports.FOR_LOAD, drops_before_us)
+        if running.once:
+            exports.check_not_added(ledger, load)

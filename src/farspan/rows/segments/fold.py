@@ -28,7 +28,7 @@ from farspan.rows.segments.records import (
     stamp_of,
     write_entries,
 )
-from farspan.rows.segments.summing import Entries, Scratch, add_up, entries_for, scratch_for
+from farspan.rows.segments.summing import Entries, Scratch, add_up, entries_for, scratch_for, settle
 
 Room = tuple[Entries, Entries, Scratch]  # for a row's entries and their sums
 
@@ -45,6 +45,7 @@ class Rules(NamedTuple):
     fences: Offsets = np.empty(0, np.int64)  # cutoffs that are still in use
     erased_us: int = -1  # no fence protects a version that was replaced or erased by then
     undo_us: int = -1  # but this one does, unless it was erased
+    settles: bool = False  # the terms of a sum must not depend on the order of its entries
 
 
 def fold(
@@ -114,6 +115,7 @@ def _fold(
     fences: Offsets,
     erased_us: int,
     undo_us: int,
+    settles: bool,
     room: Room,
 ) -> int:
     count = first = 0
@@ -141,7 +143,7 @@ def _fold(
         if flags & ERASE or (base == stop - 1 and flags & TIDY):
             records[count] = last
         else:
-            merged, end = end, _merge(words, end, records[base:stop], room)
+            merged, end = end, _merge(words, end, records[base:stop], settles, room)
             if end < 0:
                 return -1
             records[count] = merged
@@ -169,7 +171,15 @@ def _fenced(fences: Offsets, before_us: int, after_us: int) -> bool:
 
 
 @kernel
-def _merge(words: Words, target: int, versions: Offsets, room: Room) -> int:
+def _repeats(columns: Words) -> bool:
+    repeats = False
+    for i in range(1, len(columns)):
+        repeats |= columns[i] == columns[i - 1]
+    return repeats
+
+
+@kernel
+def _merge(words: Words, target: int, versions: Offsets, settles: bool, room: Room) -> int:
     """Write the sum of a row's versions as one record. Return its end, or -1 if it cannot."""
     (columns, values), sums, scratch = room
     total = 0
@@ -178,6 +188,8 @@ def _merge(words: Words, target: int, versions: Offsets, room: Room) -> int:
         if not read_entries(words, version, columns[first:], values[first:]):
             return -1
     count = add_up((columns[:total], values[:total]), sums, np.bool_(False), scratch)
+    if settles and _repeats(sums[0][:count]):
+        count = settle(sums, count)
     last = versions[-1]
     for word in range(entries_at(words, last) - last):
         words[target + word] = words[last + word]

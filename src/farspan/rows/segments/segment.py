@@ -83,10 +83,12 @@ def from_batch(
     version: int = pages.VERSION,
     spare_bytes: float = math.inf,
     buckets: tuple[int, int] = (0, BUCKETS),
+    settles: bool = True,
 ) -> Built:
     """Sort a batch's rows and entries, and sum its duplicates. Its keys must lie in `buckets`.
 
-    Format 1 gives the content that 0.1.0's receipts have the digest of.
+    Format 1 gives the content that 0.1.0's receipts have the digest of. No release up to 0.8.0
+    `settles` its sums.
     """
     hashes = hash_keys(batch.keys)
     order = np.argsort(hashes)
@@ -105,7 +107,7 @@ def from_batch(
             words, written, hashes, keys, csr, frozen(ones), _OP_FLAGS[batch.op]
         )
         records.order_versions(words, written)
-        folded = fold(words[:end], written, Rules(-1), spare_bytes)
+        folded = fold(words[:end], written, Rules(-1, settles=settles and version > 1), spare_bytes)
         parts += [gather(*each, packs=version > 1) for each in folded]
     return _build(parts, buckets[0] * BUCKET_SLOTS, buckets[1] * BUCKET_SLOTS, version)
 

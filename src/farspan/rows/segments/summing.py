@@ -131,7 +131,7 @@ def _add_as_terms(
         for i in order[start : ends[rank]]:
             count = _add_term(terms, first, count, values[i])
         if rounded and count > first + 1:
-            terms[first] = _round_terms(terms[first:count])
+            terms[first] = _round_off(terms[first:count])[0]
             count = first + 1
         for term in range(first, count):
             sums[0][term] = columns[order[start]]
@@ -160,8 +160,33 @@ def _add_term(terms: Floats, first: int, stop: int, x: float) -> int:
 
 
 @kernel
-def _round_terms(terms: Floats) -> float:
-    """The float64 nearest to the terms' exact sum, as `math.fsum` gives it."""
+def settle(sums: Entries, count: int) -> int:
+    """Rewrite the terms that `add_up` gave so that they depend only on their sums.
+
+    Each becomes the float64 nearest to what the larger ones leave. Returns their new number.
+    """
+    (columns, terms), kept, first = sums, 0, 0
+    while first < count:
+        column, stop = columns[first], first + 1
+        while stop < count and columns[stop] == column:
+            stop += 1
+        top, left = stop, stop - first
+        while left:
+            top -= 1
+            terms[top], left = _round_off(terms[first : first + left])
+        for at in range(top, stop):
+            columns[kept], terms[kept] = column, terms[at]
+            kept += 1
+        first = stop
+    return kept
+
+
+@kernel
+def _round_off(terms: Floats) -> tuple[float, int]:
+    """The float64 nearest to the terms' exact sum, as `math.fsum` gives it.
+
+    It leaves the remainder in the first terms, and also returns their number.
+    """
     rest = len(terms) - 1
     high, low = terms[rest], 0.0
     while rest > 0 and low == 0:
@@ -171,5 +196,6 @@ def _round_terms(terms: Floats) -> float:
         low = terms[rest] - (high - before)
     pushes_past_a_tie = rest > 0 and (low < 0) == (terms[rest - 1] < 0)
     if pushes_past_a_tie and (high + 2 * low) - high == 2 * low:
-        high += 2 * low
-    return float(high)
+        high, low = high + 2 * low, -low
+    terms[rest] = low
+    return float(high), rest + int(low != 0)

@@ -4,7 +4,7 @@ from datetime import date, timedelta
 from itertools import takewhile
 
 from farspan.errors import Conflict
-from farspan.rows.api import Load, id_of_day
+from farspan.rows.api import NO_LINES, Load, id_of_day
 from farspan.rows.state import Ledger, OpenLoad, Retirement
 
 KEPT_APART = 8  # additions to a day; each costs a record for every user that it has
@@ -16,6 +16,14 @@ def days_of(ledger: Ledger, history: str, today: tuple[date, date]) -> list[Load
     days = (first + timedelta(number) for number in range((today[1] - first).days + 2))
     found = ((day, ledger.committed.get(id_of_day(history, day))) for day in days)
     return [load for day, load in found if load and load.day == day]
+
+
+def is_separate(load: Load) -> bool:
+    """Whether it only has an id like those of a history's days.
+
+    Releases before 0.8.0 recorded neither the history nor a checksum.
+    """
+    return bool(load.checksum) and not load.history
 
 
 def takes_back(before: Load | None) -> bool:
@@ -38,13 +46,21 @@ def check_declared(ledger: Ledger, before: Load, load: Load, correct: bool) -> N
     if before.day != load.day and not load.history:
         raise Conflict(f"{subject} is of {before.day}; give the load of {load.day} another --id")
     if not correct:
+        same = before.has_lines_of(load)
         had = "other lines" if before.content else "lines that an earlier release did not record"
-        had = "these lines, but not --full" if before.has_lines_of(load) else had
+        had = "these lines, but not --full" if load.full > before.full and same else had
         raise Conflict(f"{subject} had {had}; to put this one in its place, pass --correct")
-    if before.full and not (load.full or load.day):
+    if not load.day:
+        check_stays_full(ledger, before, load)
+
+
+def check_stays_full(ledger: Ledger, before: Load, load: Load) -> None:
+    """No correction brings back what a full load has dropped. One may still empty its day."""
+    empties_day = load.day and load.content == NO_LINES
+    if before.id == load.id and before.full and not (load.full or empties_day):
         raise Conflict(
-            f"{subject} was a full one, and has dropped all earlier rows; correct it with --full "
-            "and every row that should be there"
+            f"load {load.name} of dataset {ledger.dataset.name} was a full one, and has dropped "
+            "all earlier rows; correct it with --full and every row that should be there"
         )
 
 

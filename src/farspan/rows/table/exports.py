@@ -5,6 +5,7 @@ A load's date stands for the whole dataset. A batch's date stands only for its o
 
 from collections.abc import Iterator
 from datetime import date, timedelta
+from itertools import takewhile
 
 from farspan.errors import Conflict
 from farspan.rows.api import Load, Receipt
@@ -33,6 +34,22 @@ def check_not_late(
         )
     if any(first_us < drops_before_us for first_us, _ in newer_batches(ledger, op, as_of)):
         raise undoes_batches(ledger, as_of, remedy)
+
+
+def check_not_added(ledger: Ledger, load: Load) -> None:
+    """An export with the date and the lines of another is that export, whatever its id.
+
+    After a readmission, though, a new id is the way to bring in lines that were erased.
+    """
+    if load.op != "add" or not load.as_of:
+        return
+    since_us = max((bar.time_us for bar in ledger.bars if bar.from_day), default=0)
+    for other in takewhile(lambda e: e.time_us > since_us, reversed(ledger.committed.values())):
+        if other.as_of == load.as_of and other.rows and other.checksum and other.has_lines_of(load):
+            raise Conflict(
+                f"this export of {load.as_of} was already added to dataset {ledger.dataset.name} "
+                f"as load {other.id}; if its lines really happened twice, pass --any-day"
+            )
 
 
 def undoes_batches(ledger: Ledger, as_of: date | None, remedy: str) -> Conflict:

@@ -68,5 +68,5 @@ def _stands_for(ledger: Ledger, done: Load | None, held: Load) -> bool:
     ended = now_refused or held.id not in ledger.open_loads
     if ended and done.full and held.index < done.index:
         return True
-    same = done.op == "replace" and done.has_lines_of(held)
+    same = done.op != "add" and done.has_lines_of(held)
     return same and done.full >= held.full and not held.corrects

@@ -50,6 +50,23 @@ def groups(state: State, ledger: Ledger, lost: Collection[str]) -> list[Group]:
     ]
 
 
+def needless(state: State, ledger: Ledger, lost: Collection[str]) -> list[Group]:
+    """The groups of lost files that had nothing but lines which were corrected since."""
+    names = {_key_of_file(state, ledger, name): name for name in lost}
+    own = (each for each in ledger.receipts.values() if _key(each) in names)
+    whole = [_group(ledger, [names[_key(each)]], [each]) for each in own] if lost else []
+    found = whole + groups(state, ledger, lost) if lost else []
+    return [group for group in found if group.corrected_us and not group.receipts]
+
+
+def corrections_of(ledger: Ledger, found: Collection[Group]) -> list[str]:
+    """The ids of the loads whose reruns give these groups up."""
+    stamps = {group.corrected_us for group in found}
+    return (
+        [load.id for load in ledger.committed.values() if load.time_us in stamps] if found else []
+    )
+
+
 def to_send(state: State, ledger: Ledger, lost: Collection[str]) -> tuple[list[Receipt], bool]:
     """The batches that would repair these segments, oldest first, and whether they repair all."""
     if not lost:
@@ -57,6 +74,7 @@ def to_send(state: State, ledger: Ledger, lost: Collection[str]) -> tuple[list[R
     digests = {_key_of_file(state, ledger, name): name for name in lost}
     wanted = [r for r in ledger.receipts.values() if _key(r) in digests]
     merged = groups(state, ledger, set(lost) - {digests[_key(r)] for r in wanted})
+    wanted = [each for each in wanted if not _corrected_us(ledger, each)]
     for receipts in (group.receipts or [] for group in merged):
         # Only a batch completes a group, also if a correction has made its last one needless.
         wanted += [r for r in receipts if r.batch_id not in ledger.resent] or receipts[-1:]
@@ -122,7 +140,7 @@ def _group(ledger: Ledger, files: list[str], receipts: list[Receipt] | None) -> 
     """Nobody has a corrected load's first lines, but no cut after the correction needs them."""
     corrected_us = {each: _corrected_us(ledger, each) for each in receipts or ()}
     wanted = [each for each, time_us in corrected_us.items() if not time_us]
-    if not wanted or not all(_can_be_sent(ledger, each) for each in wanted):
+    if not receipts or not all(_can_be_sent(ledger, each) for each in wanted):
         return Group(files, None if receipts else receipts)
     return Group(files, wanted, max(corrected_us.values()))
 

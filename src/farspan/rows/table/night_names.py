@@ -29,13 +29,16 @@ def days_in(night: str) -> list[date]:
     return days
 
 
-def compare(night: str, other: str) -> int | None:
-    """Positive if the other night is the later one. None if their names have nothing in common."""
-    days, its_days = days_in(night), days_in(other)
-    if days and its_days and (apart := max(its_days) - max(days)):
+def compare(night: str, other: str, is_night: bool = True) -> int | None:
+    """Positive if the other name is a later night's. None if the names have nothing in common.
+
+    Unless it is known that the other `is_night`, it must be spelled in the same way.
+    """
+    days, its_days, own, its = days_in(night), days_in(other), _parts(night), _parts(other)
+    alike = own.shape == its.shape
+    if (is_night or alike) and days and its_days and (apart := max(its_days) - max(days)):
         return apart.days
-    own, its = _parts(night), _parts(other)
-    if own.shape != its.shape:
+    if not alike:
         return None
     steps = [
         *(_ahead(a, b, 12) for a, b in zip(own.months, its.months, strict=True)),

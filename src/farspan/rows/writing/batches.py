@@ -51,6 +51,8 @@ class Batches:
             if kept is not stored:
                 sent_digest = await intake.digest_of(batch) if kept.erased_rows else None
                 saved, stored = await intake.save(kept), kept
+            if trace and not trace.is_of(saved.file.digest, day):  # it may be an earlier release's
+                saved = await intake.save(kept, settles=False)
             await self._give_way(name)
             guarded = guards.of_export(
                 store.state.ledger(name), batch.op, export_day, exports.FOR_BATCH

@@ -13,9 +13,10 @@ from numpy.typing import NDArray
 
 from farspan.concurrency import together
 from farspan.errors import Refused, Unavailable
-from farspan.rows.api import Dataset, Receipt
+from farspan.rows.api import Dataset, Receipt, id_of_erased
 from farspan.rows.batch import Batch
 from farspan.rows.commands.erasing import Erase, Keys
+from farspan.rows.commands.loads import StageBatch
 from farspan.rows.legacy.upgrade import id_for_repeat
 from farspan.rows.reading.shards import Shards, split, stored_bytes
 from farspan.rows.segments import segment
@@ -23,7 +24,7 @@ from farspan.rows.segments.records import SLOTS
 from farspan.rows.segments.segment import Runs
 from farspan.rows.segments.versions import versions_at
 from farspan.rows.spans import SpanIndex
-from farspan.rows.state import FOREVER_US, Bar
+from farspan.rows.state import FOREVER_US, Bar, OpenLoad
 from farspan.rows.storage.store import Store
 from farspan.rows.table import erasures, retention
 from farspan.rows.writing import archives
@@ -64,10 +65,7 @@ class Erasing:
         found, saved = await self._count_rows(name, hashes), await self._intake.save(Kept(batch))
         for _ in range(ATTEMPTS):
             archives_seen = await archives.bring_back(store, name, [batch_id])
-            ledger = store.state.ledger(name)
-            # An upgrade or a replay may yet readmit some of the keys that are barred now.
-            unsure = ledger.erased or store.state.replaying or self.may_be_behind()
-            bars = [] if unsure else list(ledger.bars)
+            bars = self._sure_bars(name)
             keys = await self._host.io(keys_of, hashes, bars, None)
             searched_index, holding = await self._staged_with(name, keys, hashes)
             erase = Erase(
@@ -88,6 +86,32 @@ class Erasing:
             if receipt := await self._intake.enter(erase, Receipt):
                 return receipt
         raise crowded(name)
+
+    async def stage(self, dataset: str, running: OpenLoad, number: int, batch: Batch) -> None:
+        """Store one batch of an erasure that has several."""
+        load, hashes = running.load, await self._host.io(hashes_of, batch)
+        found, saved = await self._count_rows(dataset, hashes), await self._intake.save(Kept(batch))
+        batch_id = id_of_erased(running.erasure or load.id, number)
+        for _ in range(ATTEMPTS):
+            bars_seen = len(self._store.state.ledger(dataset).bars)
+            keys = await self._host.io(keys_of, hashes, self._sure_bars(dataset), None)
+            bar = Bar(0, batch_id, keys.digest, keys.marks, None, keys.count)
+            named = dataset, load.id, load.ticket, number
+            stage = StageBatch(*named, saved, bars_seen, bar=bar, found=found)
+            if await self._intake.enter(stage, bool):
+                return
+        raise crowded(dataset)
+
+    async def before_commit(self, dataset: str, running: OpenLoad) -> tuple[int, int]:
+        """`Erase.asked_us` and `archives_seen` for all of its batches."""
+        ids = [part.bar.id for part in running.staged.values() if part.bar]
+        archives_seen = await archives.bring_back(self._store, dataset, ids)
+        return (await self._host.clock.exact()).least_us, archives_seen
+
+    def _sure_bars(self, dataset: str) -> list[Bar]:
+        """None while an upgrade or a replay may yet readmit some of the keys that they bar."""
+        ledger = (state := self._store.state).ledger(dataset)
+        return [] if ledger.erased or state.replaying or self.may_be_behind() else list(ledger.bars)
 
     async def _count_rows(self, dataset: str, hashes: Hashes) -> int | None:
         """How many of these keys have rows now. None if that cannot be told in time."""

@@ -99,10 +99,12 @@ class Intake:
                 site_us = now.least_us
         return When(self._host.steady(), site_us)
 
-    async def save(self, kept: Kept, buckets: Buckets = (0, BUCKETS)) -> Saved:
+    async def save(
+        self, kept: Kept, buckets: Buckets = (0, BUCKETS), settles: bool = True
+    ) -> Saved:
         batch = kept.batch
         async with self._room:
-            built, digest = await self._build(batch, buckets=buckets)
+            built, digest = await self._build(batch, buckets=buckets, settles=settles)
             urgent = batch.op == "erase"
             file = await self._store.save(built.content, digest, urgent=urgent, new_rows=True)
         waiting_width = max(0, batch.width - WAITING)
@@ -128,12 +130,14 @@ class Intake:
         """
         bars = self._store.state.ledger(receipt.dataset).bars
         kept = await Sifter(self._store, sent, day).kept(bars, receipt.time_us)
-        # Earlier releases left out other rows, and 0.1.0 had another format.
-        forms = [(kept.batch, pages.VERSION), (sent, pages.VERSION), (sent, 1)]
+        # Earlier releases left out other rows and did not settle sums. 0.1.0 had another format.
+        new, old = pages.VERSION, 1
+        forms = [(kept.batch, new, True), (sent, new, True)]
+        forms += [(kept.batch, new, False), (sent, new, False), (sent, old, False)]
         digests = []
         async with self._room:
-            for batch, version in dict.fromkeys(forms):
-                built, digest = await self._build(batch, version, receipt.buckets)
+            for batch, version, settles in dict.fromkeys(forms):
+                built, digest = await self._build(batch, version, receipt.buckets, settles)
                 if digest == receipt.digest:
                     await take_again(self._store, receipt, built.content)
                     return digest
@@ -141,10 +145,16 @@ class Intake:
         return receipt.digest if receipt.sent_digest in digests else digests[0]
 
     async def _build(
-        self, batch: Batch, version: int = pages.VERSION, buckets: Buckets = (0, BUCKETS)
+        self,
+        batch: Batch,
+        version: int = pages.VERSION,
+        buckets: Buckets = (0, BUCKETS),
+        settles: bool = True,
     ) -> tuple[segment.Built, str]:
         spare_bytes = self._host.config.memory_bytes // ROW_IN_MEMORY_BUDGET
-        built = await self._host.compute(segment.from_batch, batch, version, spare_bytes, buckets)
+        built = await self._host.compute(
+            segment.from_batch, batch, version, spare_bytes, buckets, settles
+        )
         return built, await self._host.io(segment.digest_of, built.content)
 
 

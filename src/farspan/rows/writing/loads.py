@@ -9,10 +9,11 @@ from msgspec.structs import replace
 
 from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows.api import HistoryRequest, Load, LoadRequest, id_of_day
+from farspan.rows.api import OTHER_ROWS, HistoryRequest, Load, LoadRequest, id_of_day
 from farspan.rows.batch import Batch
-from farspan.rows.commands.batches import When
+from farspan.rows.commands.batches import DropCorrected, When
 from farspan.rows.commands.beginning import BeginHistory, BeginLoad
+from farspan.rows.commands.large_erasures import CommitErasure
 from farspan.rows.commands.loads import CommitHistory, CommitLoad, DropIdleLoads, StageBatch, find
 from farspan.rows.reading.shards import Shards
 from farspan.rows.segments import segment
@@ -21,18 +22,21 @@ from farspan.rows.storage.store import Store
 from farspan.rows.table import guards, losses
 from farspan.rows.timing import Timing
 from farspan.rows.writing.collisions import Collisions
+from farspan.rows.writing.erasing import Erasing
 from farspan.rows.writing.intake import ATTEMPTS, Buckets, Intake, Sifter, crowded
 
 LISTED_LOADS = 10_000
-RULES = {"revised": True, "shares_days": True}  # which the entries of earlier releases lack
 
 
 class Loads:
-    def __init__(self, store: Store, shards: Shards, intake: Intake, timing: Timing) -> None:
+    def __init__(
+        self, store: Store, shards: Shards, intake: Intake, erasing: Erasing, timing: Timing
+    ) -> None:
         self._store = store
         self._host = store.host
         self._collisions = Collisions(store, shards)
         self._intake = intake
+        self._erasing = erasing
         self._timing = timing
         self._host.log.while_leader("rows.idle_loads", self._keep_dropping_idle)
 
@@ -41,10 +45,13 @@ class Loads:
     ) -> Load:
         today = await self._intake.today.for_load(dataset, request.day)
         await self._collisions.check_request(dataset, request)
-        ticket = secrets.token_hex(8)
-        begin = BeginLoad(dataset, generation, request, ticket, today, trial, **RULES)
+        ticket, erasure = secrets.token_hex(8), ""
+        if request.op == "erase":  # its batches' receipts keep its id, and no restore holds it up
+            erasure, request = request.id or "", replace(request, id=None, replay=True)
+        asked = dataset, generation, request, ticket, today, trial
+        begin = BeginLoad(*asked, revised=True, shares_days=True, strict_ids=True, erasure=erasure)
         load = await self._store.table.propose(begin, Load)
-        return self._with_lost(dataset, [load])[0]
+        return (await self._with_lost(dataset, [load], trial))[0]
 
     async def begin_history(
         self, dataset: str, request: HistoryRequest, generation: int | None, trial: bool
@@ -55,8 +62,10 @@ class Loads:
         await self._host.log.sync()
         request = _after_midnight(request, self._store.state.ledger(dataset).first_day(today[0]))
         ticket = secrets.token_hex(8)
-        begin = BeginHistory(dataset, generation, request, ticket, today, trial, **RULES)
-        return self._with_lost(dataset, await self._store.table.propose(begin, list[Load]))
+        asked = dataset, generation, request, ticket, today, trial
+        begin = BeginHistory(*asked, revised=True, shares_days=True, strict_ids=True)
+        loads = await self._store.table.propose(begin, list[Load])
+        return await self._with_lost(dataset, loads, trial)
 
     async def stage(
         self, dataset: str, load_id: str, ticket: str, number: int, batch: Batch, waiting: bool
@@ -76,6 +85,9 @@ class Loads:
         await self._host.io(_check_keys, batch, buckets)
         if isinstance(found, Load):
             await self._take_again(dataset, load, buckets, batch)
+            return
+        if load.op == "erase":
+            await self._erasing.stage(dataset, found, number, batch)
             return
         new_at_us = await self._collisions.check_correction(dataset, found, batch.keys)
         sifter, stored = Sifter(self._store, batch, load.day or load.as_of), None
@@ -106,7 +118,11 @@ class Loads:
             checked_us = await self._collisions.check_staged(dataset, found)
             when, members, short = await self._before_commit(dataset, ticket)
             named = dataset, load_id, ticket, when, members, short.get(load_id, ())
-            commit = CommitLoad(*named, revised=True, shares_days=True, checked_us=checked_us)
+            commit = (
+                CommitErasure(*named, *await self._erasing.before_commit(dataset, found))
+                if found.load.op == "erase"
+                else CommitLoad(*named, revised=True, shares_days=True, checked_us=checked_us)
+            )
             load = await self._store.table.propose(commit, Load)
             failpoint("rows.after_commit")
             if load.committed or load.missing:
@@ -161,14 +177,21 @@ class Loads:
         await self._host.log.sync()
         return find(self._store.state.ledger(dataset), load_id, ticket)
 
-    def _with_lost(self, dataset: str, loads: list[Load]) -> list[Load]:
-        """A committed load misses the batches that would repair files which cannot be read."""
+    async def _with_lost(self, dataset: str, loads: list[Load], trial: bool) -> list[Load]:
+        """A committed load misses the batches that would repair files which cannot be read.
+
+        A correction needs none for the files that had only the lines which it took back.
+        """
         if not any(load.committed for load in loads):
             return loads
         state = self._store.state
         ledger = state.ledger(dataset)
         lost = losses.unreadable(state, ledger.segments, self._host.log.live())
         wanted = {(each.load, each.buckets[0]) for each in losses.to_send(state, ledger, lost)[0]}
+        own = {load.time_us for load in loads}
+        groups = (e for e in losses.needless(state, ledger, lost) if e.corrected_us in own)
+        if not trial and (files := [file for group in groups for file in group.files]):
+            await self._store.table.propose(DropCorrected(dataset, files))
 
         def missing(load: Load) -> list[int]:
             return [at for at, start in enumerate(load.bounds) if (load.id, start) in wanted]
@@ -181,7 +204,7 @@ class Loads:
         receipt = next((r for r in receipts if (r.load, r.time_us, r.buckets) == own), None)
         day = load.day or load.as_of
         if receipt and await self._intake.take_again(receipt, batch, day) != receipt.digest:
-            raise Conflict(f"load {load.id} of dataset {dataset} had other rows in that batch")
+            raise Conflict(f"load {load.id} of dataset {dataset} {OTHER_ROWS}")
 
     async def _keep_dropping_idle(self) -> None:
         """By the log's time. A leap of the clocks only costs a loader its staged batches."""

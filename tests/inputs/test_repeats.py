@@ -1,0 +1,152 @@
+"""The same lines are known for the same in any order, and other lines never are."""
+
+from contextlib import contextmanager
+from fractions import Fraction
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from farspan.client.history import ingest_any
+from farspan.errors import BadInput, Conflict, NotReady
+from farspan.inputs.staging import Staged
+from farspan.rows.batch import Batch
+from farspan.rows.segments import segment, summing
+from tests.inputs.site import LINES, OTHER, TODAY, YESTERDAY, table
+from tests.inputs.test_history import history
+from tests.rows.support import destroy
+
+AMOUNTS = [19.99, 0.07, 84.31, 3.3, 0.1]
+
+
+def amounts(values):
+    return Batch(["ann"], [0, len(values)], [0] * len(values), values)
+
+
+@contextmanager
+def earlier_release(monkeypatch):
+    """It has no checksums, and its sums keep the terms that their order gives."""
+    build = segment.from_batch
+    with monkeypatch.context() as patch:
+        patch.setattr(Staged, "checksum", "")
+        patch.setattr(segment, "from_batch", lambda *given: build(*given[:4], settles=False))
+        yield
+
+
+def test_the_terms_of_a_sum_are_exact_and_depend_only_on_it():
+    def terms_of(columns, values):
+        sums = summing.entries_for(len(values))
+        count = summing.add_up((columns, values), sums, False, summing.scratch_for(len(values)))
+        count = summing.settle(sums, count)
+        return list(zip(sums[0][:count].tolist(), sums[1][:count].tolist(), strict=True))
+
+    rng = np.random.default_rng(0)
+    for _ in range(2000):
+        columns, order = rng.integers(2, size=12, dtype=np.uint32), rng.permutation(12)
+        values = rng.choice([1, -1, 0.1, 19.99], 12) * 2.0 ** rng.choice([0, 1, -53, -54, -120], 12)
+        terms = terms_of(columns, values)
+        assert terms == terms_of(columns[order], values[order])
+        assert sum(Fraction(x) for at, x in terms if at) == sum(map(Fraction, values[columns > 0]))
+
+
+def test_the_same_entries_in_another_order_repeat_and_repair_a_batch(site):
+    site.declare()
+    receipt = site.client.put("d", "b", amounts(AMOUNTS))
+    rows, (file,) = site.rows(), site.ledger.segments
+    destroy(site.nodes, site.service.store.state.files[file])
+    assert site.client.put("d", "b", amounts(sorted(AMOUNTS))) == receipt
+    assert site.rows() == rows
+
+
+def test_an_earlier_release_s_batch_is_still_known_at_any_age(site, monkeypatch):
+    monkeypatch.setattr("farspan.rows.commands.batches.KEPT_RECEIPTS", 1)
+    site.declare()
+    batches = {"first": amounts(AMOUNTS), "second": amounts(sorted(AMOUNTS))}
+    for _ in range(2):
+        batches = {f"{name}+": batch for name, batch in reversed(batches.items())}
+        with earlier_release(monkeypatch):
+            receipts = [site.client.put("d", *each) for each in batches.items()]
+        assert [site.client.put("d", *each) for each in batches.items()] == receipts
+
+
+@pytest.mark.parametrize("dating", [{}, {"day_column": "at"}])
+def test_an_earlier_release_s_load_is_told_from_one_that_swaps_users_and_items(
+    site, monkeypatch, dating
+):
+    def load(lines, **options):
+        data = history([(*line, TODAY) for line in lines]) if dating else table(lines)
+        ingest_any(site.connection, "d", data, op="add", load_id="night", **dating, **options)
+
+    site.declare((dating and TODAY) or None)
+    rest = [*LINES, *(("ann", "a", value) for value in AMOUNTS)]
+    with earlier_release(monkeypatch):
+        load([("a", "b", 1), *rest])
+    cut = site.cut()
+    for correct in False, True:
+        load(sorted([("a", "b", 1), *rest]), correct=correct)
+    assert not site.differs_from(cut)
+    with pytest.raises(Conflict, match="had other lines"):
+        load([("b", "a", 1), *rest])
+    load([("b", "a", 1), *rest], correct=True)
+    site.check([("b", "a", 1), *LINES, ("ann", "a", float(sum(map(Fraction, AMOUNTS))))])
+
+
+def test_an_export_that_is_added_again_under_a_new_id_counts_once(site, gate):
+    def add(load_id, **options):
+        site.load([("ann", "a", 1)], op="add", load_id=load_id, **{"as_of": TODAY} | options)
+
+    site.declare()
+    gate.before("commit", lambda: add("monday"))
+    for _ in range(2):
+        with pytest.raises(Conflict, match="already added to dataset d as load monday;"):
+            add("monday-again")
+    add("monday")
+    site.check([("ann", "a", 1)])
+    add("sunday", as_of=YESTERDAY), add("monday-again", any_day=True), add("monday-again")
+    site.check([("ann", "a", 3)])
+
+
+def test_a_run_that_goes_back_to_the_saved_lines_does_not_lose_unnoticed(site, gate):
+    def overtake(stage, share):
+        if not site.ledger.open_loads:
+            gate.die_before("commit", site.load, OTHER, **night)
+
+    site.declare()
+    site.load(LINES, **(night := {"load_id": "night", "correct": True}))
+    with pytest.raises(NotReady, match="another run"):
+        site.load(LINES, on_progress=overtake, **night)
+    site.load(LINES, **night)
+    assert not site.ledger.open_loads
+
+
+@pytest.mark.parametrize("dating", [{"day": TODAY}, {"day_column": "at"}])
+def test_a_stream_that_is_retried_without_an_id_is_refused(site, dating):
+    def load(stream, **options):
+        return ingest_any(site.connection, "d", stream, **dating, **options)
+
+    site.declare(TODAY)
+    lines = history([("ann", "new", 1, TODAY)])
+    parts = iter(lines.to_batches())
+    stream, wrapped_again = (pa.RecordBatchReader.from_batches(lines.schema, parts) for _ in "12")
+    with pytest.raises(BadInput, match="the item 'new'"):
+        load(stream)
+    for each in stream, wrapped_again:
+        with pytest.raises(BadInput, match="read before"):
+            load(each, unknown_items="add")
+    load(lines.to_reader(), unknown_items="add")
+    site.check([("ann", "new", 1)])
+
+
+def test_the_rest_of_a_stream_that_broke_off_does_not_pass_for_all(site):
+    def part(number):
+        if number == 1:
+            raise ConnectionError
+        return table(LINES).to_batches()[0]
+
+    site.declare()
+    stream = pa.RecordBatchReader.from_batches(table(LINES).schema, map(part, range(3)))
+    with pytest.raises(BadInput, match="cannot be read"):
+        ingest_any(site.connection, "d", stream)
+    with pytest.raises(BadInput, match="read before"):
+        ingest_any(site.connection, "d", stream)
+    site.check([])
