@@ -1,6 +1,7 @@
 """A history is split by a column of times into days, which commit together."""
 
 from datetime import UTC, date, datetime, timedelta, timezone
+from functools import partial
 from types import SimpleNamespace
 
 import pyarrow as pa
@@ -8,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from farspan.client.history import ingest_any, ingest_history
-from farspan.errors import BadInput, Conflict, NotReady
+from farspan.errors import BadInput, Conflict, NotReady, Unavailable
 from farspan.inputs.days import days_of
 from farspan.rows.writing import loads
 from tests.inputs.site import TODAY, Died, ago, table
@@ -348,3 +349,10 @@ def test_a_load_with_an_id_like_a_day_s_is_no_part_of_the_history(site):
     with pytest.raises(Conflict, match="a separate load"):
         load(site, history([("u", "c", 1, TODAY)]), load_id="h", correct=True)
     site.check([("u", "b", 1), ("v", "a", 1)])
+
+
+def test_a_full_temporary_folder_is_named(site, monkeypatch):
+    site.declare(TODAY)
+    monkeypatch.setattr("tempfile.TemporaryFile", partial(open, "/dev/full", "w+b"))
+    with pytest.raises(Unavailable, match="No space left on device; set TMPDIR"):
+        load(site, history(LINES))

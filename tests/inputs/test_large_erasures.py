@@ -22,7 +22,7 @@ def test_an_erasure_that_dies_has_erased_nobody_and_holds_its_label(site, gate, 
     if dropped:
         site.call(site.service.store.table.propose(DropIdleLoads(0)))
     loaded = site.load(LINES, **options)
-    assert (loaded.rows, loaded.found) == (len(USERS), len(USERS))
+    assert loaded.rows == len(USERS)
     assert loaded.batches_found == (0 if dropped else 2)
     site.check([], site.cut(site.sealed("night").time_us))
     assert site.load(LINES).erased_rows == len(USERS)

@@ -150,3 +150,20 @@ def test_the_rest_of_a_stream_that_broke_off_does_not_pass_for_all(site):
     with pytest.raises(BadInput, match="read before"):
         ingest_any(site.connection, "d", stream)
     site.check([])
+
+
+@pytest.mark.parametrize("load_id", [None, "export"])
+@pytest.mark.parametrize("day", [None, TODAY])
+def test_a_replayed_full_load_keeps_what_came_while_its_first_run_was_open(
+    site, gate, load_id, day
+):
+    export = {"load_id": load_id, "day": day, "full": True}
+    site.declare(day)
+    site.load([("ann", "a", 1)], day=day)
+    gate.die_before("commit", site.load, LINES, **export)
+    site.load([("ann", "b", 1)], op="add", load_id="signups", day=day)
+    for _ in range(2):
+        site.call(site.service.set_replaying(True))
+    site.fold_history()
+    site.load(LINES, replay=True, **export)
+    site.check([*LINES, ("ann", "b", 1)])

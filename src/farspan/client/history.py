@@ -1,7 +1,6 @@
 """Loads a history: a table whose lines are of several days. All commit at once."""
 
 import mmap
-import tempfile
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
@@ -23,7 +22,7 @@ from farspan.inputs.entries import Entries, Source, reject
 from farspan.inputs.ids import as_texts, check_ids
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.sources import open_sources, readings
-from farspan.inputs.staging import Staged, checked_values
+from farspan.inputs.staging import Staged, checked_values, scratch_file
 from farspan.rows.api import DayLines, HistoryRequest
 from farspan.rows.batch import Op
 
@@ -165,7 +164,7 @@ def _split(
 ) -> tuple[dict[date, list[pa.RecordBatch]], int]:
     """Each day's lines, in a temporary file without a name, and the number before `first`."""
     numbers, expired, written = defaultdict[date, list[int]](list), 0, 0
-    with tempfile.TemporaryFile() as file:
+    with scratch_file() as file:
         with pa.ipc.new_file(pa.PythonFile(file, "w"), LINES) as writer:
             for at, source in enumerate(sources):
                 for entries in source.read():

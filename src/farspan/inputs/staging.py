@@ -10,9 +10,10 @@ import mmap
 import tempfile
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import replace
 from itertools import chain, islice
-from typing import Any, NamedTuple
+from typing import IO, Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -207,23 +208,31 @@ class Staged:
         return _Sorted(run, width, row_bytes, content, unknown, numbered_rows)
 
 
-def _kept(runs: Iterable[_Run]) -> list[_Run]:
-    """The first HELD_BYTES stay in memory, and the others are mapped from a temporary file."""
-    held, layouts, room_bytes = [], [], HELD_BYTES
+@contextmanager
+def scratch_file() -> Iterator[IO[bytes]]:
+    """It has no name, so a crash leaves no rows."""
     try:
-        with tempfile.TemporaryFile() as file:  # it has no name, so a crash leaves no rows
-            for run in runs:
-                if (room_bytes := room_bytes - sum(array.nbytes for array in run)) > 0:
-                    held.append(run)
-                else:
-                    layouts.append([_append(file, array) for array in run])
-            file.flush()
-            view = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) if layouts else b""
+        with tempfile.TemporaryFile() as file:
+            yield file
     except OSError as error:
         raise Unavailable(
             f"cannot sort the load in {tempfile.gettempdir()}: {error.strerror}; "
-            f"set TMPDIR to a folder with up to {ENTRY_BYTES} free bytes for each entry"
+            f"set TMPDIR to a folder with up to {ENTRY_BYTES} free bytes for each entry, "
+            "or with --day-column, with room for all lines as text"
         ) from error
+
+
+def _kept(runs: Iterable[_Run]) -> list[_Run]:
+    """The first HELD_BYTES stay in memory, and the others are mapped from a temporary file."""
+    held, layouts, room_bytes = [], [], HELD_BYTES
+    with scratch_file() as file:
+        for run in runs:
+            if (room_bytes := room_bytes - sum(array.nbytes for array in run)) > 0:
+                held.append(run)
+            else:
+                layouts.append([_append(file, array) for array in run])
+        file.flush()
+        view = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) if layouts else b""
     return held + [_Run(*(np.frombuffer(view, *at) for at in layout)) for layout in layouts]
 
 

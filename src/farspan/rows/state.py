@@ -263,6 +263,8 @@ class Ledger(FormerLedger, Struct, dict=True):
     bars: list[Bar] = []  # oldest first, and kept for good
     holds: dict[str, dict[str, list[Load]]] = {}  # by label and `Load.name`; see `labels`
     dated: dict[int, tuple[int, int]] = {}  # by `as_of`'s ordinal: its first and last batch's stamp
+    # The full loads that the last restore has stopped, each with its `since_us` for its replay.
+    interrupted: list[tuple[Load, int]] = []
 
     @cached_property
     def _spans(self) -> SpanIndex:

@@ -241,6 +241,7 @@ def enter(ledger: Ledger, batches: list[tuple[str, Receipt]]) -> None:
 
 def stop_full_loads(state: State, ledger: Ledger, day: date | None) -> None:
     """A full load commits. Those that are still open would keep its rows."""
+    ledger.interrupted = [each for each in ledger.interrupted if each[0].day != day]
     for other in [each.load for each in ledger.open_loads.values()]:
         if other.full and other.day == day:
             state.abort(ledger, other.id)

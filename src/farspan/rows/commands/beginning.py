@@ -39,7 +39,7 @@ class _Begin(Change):
     trial: bool = False  # only find out what would happen
     revised: bool = False  # false in the entries of earlier releases; see `legacy.declared`
     shares_days: bool = False  # as in `CommitLoad`
-    strict_ids: bool = False  # up to 0.8.0, some mix-ups of ids and of their runs were not refused
+    strict_ids: bool = False  # up to 0.8.0, fewer rules told which earlier load a request repeats
 
     def _ledger(self, state: State) -> Ledger:
         ledger, request = state.ledger(self.dataset), self.request
@@ -114,6 +114,8 @@ class _Begin(Change):
         label = request.seal or (replaced[-1].seal if replaced else None)
         for each in new:
             each.load, each.holds_seal = replace(each.load, seal=label), not self.revised
+            if self.strict_ids and state.replaying:
+                each.since_us = _first_beginning_us(ledger, each)
             ledger.check_in_window(each.load.day, self.today[0])
             check_may_commit(ledger, each, self.revised, self.shares_days)
             answers[each.load.id] = replace(each.load, missing=each.missing())
@@ -226,6 +228,16 @@ class BeginHistory(_Begin):
         if not self.trial:
             declared.drop_stand_ins(state, ledger, request, entry.time_us)
         return loads
+
+
+def _first_beginning_us(ledger: Ledger, replay: OpenLoad) -> int:
+    """A replayed full load keeps the rows that were saved while its first run was open."""
+    own = (
+        since_us
+        for load, since_us in ledger.interrupted
+        if load.has_lines_of(replay.load) and (load.id == replay.load.id or not replay.named)
+    )
+    return min(own, default=replay.since_us)
 
 
 def _overtaken(request: LoadSettings) -> NotReady:

@@ -236,6 +236,8 @@ def for_restore(state: State, revised: bool = True) -> None:
     for ledger in state.ledgers.values():
         if revised:
             declared.convert_holds(ledger)
+        full = [(e.load, e.since_us) for e in ledger.open_loads.values() if e.load.full]
+        ledger.interrupted = ledger.interrupted + full if state.replaying else full
         for each in ledger.last_touched():
             state.abandon(ledger, each.load.id)
     state.replaying = True

@@ -142,6 +142,8 @@ class Compactor:
         undo_us = min((each.first_us - 1 for each in undone), default=-1)
         for day in [*sorted(filter(None, inputs)), None]:
             fences = [*state.fences(dataset.name), *_load_fences(ledger, day, apart)]
+            if state.replaying:
+                fences += [us - 1 for load, us in ledger.interrupted if load.day == day]
             periods = retention.periods_in_use(state, ledger, day)
             plans.append(
                 Merge({}, 0, SLOTS, day, fences, goal[0], periods, goal[1], undo_us, unread)
