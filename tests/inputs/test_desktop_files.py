@@ -82,3 +82,44 @@ def test_a_list_to_erase_may_have_a_header_of_two_words(tmp_path):
     path = write(tmp_path, "a.csv", "User ID\nann \n  \nbo\n")
     (source,) = open_sources(path, ReadOptions(), users_only=True)
     assert next(source.read()).keys.to_pylist() == ["ann", "bo"]
+
+
+@pytest.mark.parametrize("key", ["cy,by mail", "cy\t1", "'cy'"])
+def test_even_one_key_with_a_note_or_quotes_stops_an_erasure(tmp_path, key):
+    with pytest.raises(BadInput, match=r"\.json list"):
+        _keys([], write(tmp_path, "a.txt", f"ann\nbo\n{key}\n"))
+
+
+def test_a_user_in_single_quotes_is_refused(tmp_path):
+    with pytest.raises(BadInput, match="is wrapped"):
+        read(with_users(tmp_path, ["'ann'"]))
+
+
+def test_a_flag_is_no_rival_of_a_name(tmp_path):
+    path = write(tmp_path, "a.csv", "username,item,plays,is_android\nann,a,3,1\n")
+    assert read(path) == {"ann": {"a": 3}}
+
+
+def test_a_position_that_is_no_text_is_named():
+    with pytest.raises(BadInput, match="user_column is 1"):
+        ReadOptions(user_column=1)
+
+
+@pytest.mark.parametrize(
+    ("files", "cause"),
+    [
+        ({"a.tsv": 'user\titem\n9f3ab1\t"Heroes\n77c0ee\tvinyl 12"\n'}, "a quote here"),
+        ({"a.csv": "user,item,data\nu,a,20270105\n"}, "may be times"),
+        ({"a.csv": TEXT, "a (Bo's conflicted copy 2027-01-05).csv": TEXT + "v,a,1\n"}, "its copy"),
+    ],
+)
+def test_another_reading_that_fits_stops_the_load(tmp_path, files, cause):
+    with pytest.raises(BadInput, match=cause):
+        read([write(tmp_path, *each) for each in files.items()])
+
+
+def test_a_slash_does_not_cut_a_partition_s_item_short(tmp_path):
+    (folder := tmp_path / "item=AC/DC").mkdir(parents=True)
+    pd.DataFrame({"user": ["u"], "plays": [1]}).to_parquet(folder / "part.0.parquet")
+    with pytest.raises(BadInput, match="only the start of the item"):
+        read(tmp_path)

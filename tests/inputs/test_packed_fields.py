@@ -35,7 +35,7 @@ def test_a_list_of_bare_words_does_not_become_an_item(site, items):
 
 
 @pytest.mark.parametrize(
-    "items", [["jazz", "soul", "jazz|soul"], ["jazz|soul", "soul|folk", "folk|jazz"]]
+    "items", [["jazz", "soul", "jazz|soul"], ["jazz|soul", "soul|folk", "folk|soul|jazz"]]
 )
 def test_a_list_shows_without_a_catalogue(items):
     with pytest.raises(BadInput, match=r"'jazz\|soul' is a list"):
@@ -47,6 +47,7 @@ def test_a_list_shows_without_a_catalogue(items):
     "items",
     [
         ["shoe|red", "shoe|blue", "hat|red", "hat", "shoe"],
+        ["LHR|JFK", "JFK|LHR"],
         ["1|2", "2|1", "2|3", "3|1"],
         ["Music", "Music|Jazz", "Music|Jazz|Bebop"],
         ["Hello", "Goodbye", "Hello, Goodbye", "Come On, Eileen"],

@@ -37,6 +37,7 @@ def open_full(folder, **options):
     ("files", "marker"),
     [
         ({"plays.csv": ENDED + UNENDED}, True),
+        ({"data_20270105T000000.csv": ENDED + UNENDED}, True),
         ({"north.csv": ENDED, "south.csv": UNENDED}, True),
         ({"week1.csv": ENDED, "week2.csv": UNENDED}, False),
         ({"week1.csv": ENDED[:-1], "week2.csv": UNENDED}, True),

@@ -1,5 +1,6 @@
 """``farspan rows erase``, ``erasures`` and ``readmit``."""
 
+import re
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -8,6 +9,7 @@ import typer
 from typer import Argument, Option
 
 from farspan.cli.common import JsonOption, ProfileOption, connect, note, show, table
+from farspan.cli.name_lists import RECORD
 from farspan.cli.rows import read_lines, rows, when
 from farspan.errors import BadInput, NotReady
 
@@ -138,9 +140,9 @@ def _keys(named: list[str], path: Path | None) -> list[str]:
     listed = read_lines(path) if path else []
     if path and path.suffix.lower() != ".json":
         for key in listed:
-            if key != key.strip().strip('"') or key.endswith((",", ";")):
+            if key != key.strip().strip('"') or re.fullmatch(f"'.*'|{RECORD}", key):
                 raise BadInput(
-                    f"{path}: the key {key!r} has a space, a quote or a separator around it; "
+                    f"{path}: the key {key!r} has a space, a quote or a separator; "
                     "remove that, or if it is part of the key, give the keys as a .json list"
                 )
     if not (named or listed):

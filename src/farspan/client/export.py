@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from farspan.client.own_files import file_digest, move_in
+from farspan.client.package import check_full_package
 from farspan.client.saved import (
     ARRAYS_DIGESTS,
     FILES,
@@ -51,6 +52,8 @@ def export(
     """
     if format not in ("npy", "parquet"):
         raise BadInput(f"the format is {format!r}, but must be npy or parquet")
+    if format == "parquet":
+        check_full_package("A Parquet export")
     folder, digests = Path(folder), list[str]()
 
     def blocks() -> Blocks:

@@ -32,9 +32,10 @@ def _lists_with(mark: str, items: pa.Array, known: Names) -> list[str]:
     split = {name: _pieces(name, mark) for name in new}
     pieces = pa.array(list({each for own in split.values() for each in own}), pa.large_string())
     alone = pc.or_(pa.array(known.find(Names.of(pieces)) >= 0), pc.is_in(pieces, items))
-    # The pieces of a composite id keep their places. Only numbers meet by chance.
+    # The pieces of composite ids keep their places or their count. Only numbers meet by chance.
+    vary = len({len(own) for own in split.values()}) > 1 or len(marked) < min(len(items), SAMPLE)
     places = {(each, at > 0) for own in split.values() for at, each in enumerate(own)}
-    moving = Counter(each for each, _ in places if not each.isdecimal())
+    moving = Counter(each for each, _ in places if vary and not each.isdecimal())
     are_items = {*pieces.filter(alone).to_pylist(), *(p for p, n in moving.items() if n > 1)}
     found = [name for name, own in split.items() if _is_list(own, are_items)]
     has_titles = bool(found) and pc.match_substring(known.texts, mark).true_count > 0

@@ -94,13 +94,18 @@ def check_no_comment(block: LineBlock, dialect: Dialect) -> None:
             )
 
 
+def _form(key: str) -> str:
+    """What keys from one generator have in common. Hashes have no stem."""
+    return "" if re.fullmatch(r"[\da-fA-F-]{6,}|\d+", key) else stem(key)
+
+
 def check_no_stray_quote(block: LineBlock, dialect: Dialect, choice: Choice, records: int) -> None:
     """Raise BadInput if a quoted field spans lines that would each be a record without quotes."""
     if block.text.rstrip("\n").count("\n") < records:
         return
     text, separator = block.text, dialect.syntax.separator
     user, *others = choice.positions
-    users = {stem(fields[user]) for fields in dialect.sample} if user in choice.stored else set()
+    users = {_form(fields[user]) for fields in dialect.sample} if user in choice.stored else set()
     value = next((at for at in others[1:] if at in choice.stored), None)
     for quoted in re.finditer(f'"(?<![^{re.escape(separator)}\n]")(?:[^"]++|"")*+"', text):
         if "\n" not in quoted[0]:
@@ -115,7 +120,7 @@ def check_no_stray_quote(block: LineBlock, dialect: Dialect, choice: Choice, rec
         if not all(fields[at] for fields in rest for at in choice.stored):
             continue
         if value is None:
-            fit = len(rest) > 1 or not users or stem(rest[0][user]) in users
+            fit = len(rest) > 1 or not users or _form(rest[0][user]) in users
         else:
             fit = all(is_number(fields[value]) for fields in rest)
         if fit:

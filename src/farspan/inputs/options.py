@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
+from farspan.errors import BadInput
 from farspan.specs import Spec
 
 Format = Literal["parquet", "arrow", "csv", "svmlight", "mtx", "npz", "npy"]
@@ -29,6 +30,11 @@ class ReadOptions(Spec, frozen=True, kw_only=True):
     decimal: Literal[".", ","] | None = None
     encoding: str = "utf-8-sig"
     verbatim_ids: bool = False  # accept ids that look damaged, such as 7.0 and \N
+
+    def __post_init__(self) -> None:
+        for name in "user_column", "item_column", "value_column", "day_column":
+            if not isinstance(column := getattr(self, name), str | None):
+                raise BadInput(f"{name} is {column!r}; give a position as text, such as '1'")
 
 
 class UsersOnly(ReadOptions, frozen=True, kw_only=True):

@@ -18,6 +18,7 @@ DATE = r"(\d{4})([-/_.]?)(\d\d)\2(\d\d)([-T _]?\d\d.*)?|(\d{4})-(\d\d?)(-(\d\d?)
 WHOLE_DATE = r"20\d\d([-/_.]?)(0[1-9]|1[0-2])\1(0[1-9]|[12]\d|3[01])([-T _]\d\d.*|[01]\d|2[0-3])?"
 OF_TIME = r"(?i)date|day|time|ymd|mmdd|^pt$"
 DATED_FOLDERS = r"/(20\d\d)(?:(0[1-9]|1[0-2])([0-3]\d)|[-/_.](0?[1-9]|1[0-2])[-/_.]([0-3]?\d))(?=/)"
+UNESCAPED = r"[^/]*/[^=/]+/(.*/)?part\.\d+\.parquet$"  # as in `item=AC/DC/part.0.parquet`
 
 
 class Partition(NamedTuple):
@@ -73,6 +74,8 @@ def check_id(file: str, role: str, name: str, value: str | None) -> None:
         cause = f"says that the {role} is missing"
     elif re.fullmatch(FLOAT, value):
         cause = f"has the {role} as a float prints it, which would not match the plain number"
+    elif re.search(rf"(^|/){re.escape(name)}={UNESCAPED}", file):
+        cause = f"may have only the start of the {role}, since fastparquet does not escape a slash"
     else:
         return
     raise BadInput(

@@ -14,8 +14,10 @@ from farspan.inputs.entries import Source
 from farspan.inputs.files import COMPRESSIONS
 from farspan.inputs.unfinished import series_of, shard_of
 
+# As desktops and Dropbox name one.
 COPY = (
-    r"( \(\d{1,2}\)| - Copy( \(\d+\))?| copy( \d+)?| \(copy\))(?=\.[^/]*$)"  # as desktops name one
+    r"( \(\d{1,2}\)| - Copy( \(\d+\))?| copy( \d+)?| \(copy\)| \([^/]*conflicted copy[^/]*\))"
+    r"(?=\.[^/]*$)"
 )
 ARROW_PART = r"(.*)/([\da-f]{32})-\d+\.parquet"  # pandas and pyarrow draw the name for each write
 _MOST_ALIKE = 100  # files of one size to compare each with, since all shards may have that size

@@ -46,6 +46,7 @@ MOMENT = (
 )
 PERIOD = r"(.*_)?(year|month|week|day|night|hour|dt|ds)"  # as the name of a partition
 SETTING = r"n|data|val|tf|cnt|count|freq|frequency|units|weight|score"  # as in `trials/n=1000`
+MAYBE_TIME = r".*time|data"  # as the name of a value; the second is Italian for a date
 TIMES = 6e8, 2.2e9  # in Unix's seconds: 1989 to 2039
 DATES, DIGITS = (1989_0101, 2040_0101), (1e6, 1e9)  # as in 20270105120000
 DEFAULT_TIMES = 4  # such as 1 and 9999999999, which stand for none
@@ -57,7 +58,7 @@ AN_ID = r".+(id|_(key|no|nr|num|number|code))"
 OTHER_ID = (
     r"(.*_)?(order|invoice|transaction|txn|line|row|event|session|request|visit|review|rating"
     r"|store|shop|category|campaign|region|country|zip|postal|currency|status)_?[a-z]+"
-    r"|(.*_)?(paid|valid)"
+    r"|(.*_)?(paid|valid)|(is|has)_.*"
 )
 LINE_NUMBER = r"index|unnamed_0|level_0|index_level_\d+"
 
@@ -104,9 +105,10 @@ def check_no_times(
 
     Durations in a fine unit may lie among them, but also all around. A few others may be defaults.
     """
-    if len(roles) < 3 or options.value_column or not _letters(roles[2]).endswith("time"):
+    if len(roles) < 3 or options.value_column or not re.fullmatch(MAYBE_TIME, _letters(roles[2])):
         return
     spans = [*(np.multiply(TIMES, n) for n in UNITS), *(np.multiply(DATES, n) for n in DIGITS)]
+    spans += [np.array(DATES)] * (_letters(roles[2]) == "data")
     are_times = np.any([(first <= values) & (values < last) for first, last in spans], axis=0)
     if 2 * np.count_nonzero(are_times) <= len(values):
         return

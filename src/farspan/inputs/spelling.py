@@ -17,7 +17,7 @@ MISSING = "is missing"
 REWRITTEN = "is a number as a spreadsheet or float prints it, and would not match the plain one"
 INVISIBLE = "has a null, no-break or zero-width character, and would not match one that looks alike"
 DECOMPOSED = "is not in Unicode's composed form (NFC), and would not match one that looks alike"
-WRAPPED = "is wrapped as Python prints bytes or a spreadsheet a formula, unlike the plain one"
+WRAPPED = "is wrapped as Python prints a value or a spreadsheet a formula, unlike the plain one"
 LISTED = "is a printed list, which must be exploded into one line for each user and item"
 NUMBER = r"^[+-]?\d[\d.,' ]*$"
 HASH = r"^[0-9a-fA-F-]{16,}$"  # or a UUID
@@ -32,10 +32,11 @@ ANYWHERE = {
 WHOLE_FLOAT = r"^[+-]?(\d+[.,]0*|\d{1,3}([, ']\d{3})+)$"  # among words, it is a name
 # With points between thousands, or in wide digits. Four groups may be an IP address.
 LOCAL_NUMBER = r"^([1-9]\d{0,2}([.\x{2019}]\d{3}){1,2}|[\x{ff10}-\x{ff19}]+)$"
+QUOTED = r"^'.*'$"
 POWER = r"^\d[eE]\d\d?$"  # which may be an item's name
 # Latin letters are composed.
-SUSPECT = "|".join([*ANYWHERE, GAP, WHOLE_FLOAT, LOCAL_NUMBER, POWER, r"[^\x00-\x{2ff}]"])
-_OPENS_A_PATTERN = np.isin(np.arange(128), list(b"0123456789+-\\#<(=nN[{"))
+SUSPECT = "|".join([*ANYWHERE, GAP, WHOLE_FLOAT, LOCAL_NUMBER, POWER, QUOTED, r"[^\x00-\x{2ff}]"])
+_OPENS_A_PATTERN = np.isin(np.arange(128), list(b"0123456789+-\\#<(=nN[{'"))
 _OPENINGS = ("b'", "undef", "Undef", "UNDEF")
 TOTAL = r"(?i)(grand )?totals?:?|sum|summe|gesamt(ergebnis)?"
 TWIN_SAMPLE = 10_000  # ids of each block
@@ -114,6 +115,8 @@ def _damaged(distinct: pa.Array, role: str) -> dict[str, str]:
         patterns[WHOLE_FLOAT] = REWRITTEN
     if role == "user" and len(_matching(others, f"{NUMBER}|{POWER}")) >= enough:
         patterns[POWER] = REWRITTEN
+    if role == "user":  # a title may be in quotes
+        patterns[QUOTED] = WRAPPED
     if role == "user" and not _has_other_points(others):
         patterns[LOCAL_NUMBER] = REWRITTEN
     if len(others) < len(distinct):

@@ -13,7 +13,7 @@ from farspan.errors import BadInput
 from farspan.inputs.files import File
 from farspan.inputs.unfinished import SUCCESS, series_of
 
-PART = r"part[-_.]([mr]-)?\d+|data_\d+|\d+_part_\d+|\d{5}-of-\d{5}|(?<!\d)0{4}\d+"
+PART = r"part[-_.]([mr]-)?\d+|data_\d{1,3}(?!\d)|\d+_part_\d+|\d{5}-of-\d{5}|(?<![\dT])0{4}\d+"
 SPARK_PART = r"part-\d{5,}-.*[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}.*[-.]c\d{3}\..*"
 # Spark's data frames leave an empty file only for their first task, and MapReduce for any.
 EMPTY_TASK = r"part-00000\b.*|part-([mr]-)?\d{5}"
