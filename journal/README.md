@@ -181,6 +181,23 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A second matrix silently replaced the first one's rows](bug-second-matrix-replaced-the-first.md)
 - [A history is one load](whole-histories.md)
 - [A lost file could not be repaired if a corrected load had gone into it](bug-corrected-load-stopped-a-repair.md)
+- [A batch's date stood for all keys, or for none](bug-a-batch-s-date-stood-for-all-keys.md)
+- [The late export of a night that adds replaced rows](bug-empty-night-forgot-its-op.md)
+- [An interrupted `ingest --op erase` had erased some of its users](bug-erasure-of-a-file-was-not-whole.md)
+- [A full day was corrected without `--full`](bug-full-day-corrected-without-full.md)
+- [Correcting the history `views` dropped separate loads named `views@DAY`](bug-history-took-separate-loads-for-its-days.md)
+- [A history went by the loader's day, and not the site's](bug-history-went-by-the-loader-s-day.md)
+- [A lost file with only corrected lines could not be repaired](bug-lost-file-of-corrected-lines.md)
+- [A large matrix replaced a table's numbered users](bug-matrix-keys-were-sampled.md)
+- [A late night named `jan-5`, by a range or by the hour replaced a later one](bug-nights-in-the-order-of-their-names.md)
+- [A replayed full load dropped rows of the backup](bug-replayed-full-load-dropped-rows.md)
+- [A retried stream without an id loaded no rows](bug-retried-stream-loaded-nothing.md)
+- [A correction back to the saved lines lost to an older run](bug-reverted-correction-lost.md)
+- [A night could not be corrected once the next had shared its day](bug-shared-days-could-not-be-corrected.md)
+- [The same fractions in another order were another batch](bug-sums-depended-on-their-order.md)
+- [A correction of a load from before 0.8.0 was taken for a rerun](bug-swapped-correction-of-an-old-load.md)
+- [Checking a load's keys against rows that keep coming](guarded-rows.md)
+- [Two mistakes that no site can recognise](what-no-load-can-tell.md)
 
 </details>
 
