@@ -7,6 +7,7 @@ import socket
 import subprocess
 import sys
 import time
+from functools import partial
 
 import numpy as np
 import pytest
@@ -172,6 +173,19 @@ def test_a_node_is_replaced_and_the_site_restarted_without_losing_a_row(site, de
     assert lines[0]["message"].startswith("loading kernels")
     assert [line["message"] for line in lines].count("serving") == 2
     assert [line for line in lines if line["level"] == "error"] == []
+
+
+def test_a_node_whose_certificate_is_revoked_is_told_the_remedy(site):
+    site.start_all()
+    issued = site.json("credentials", "list", site.config, "eu")
+    serial = next(each["serial"] for each in issued if each["name"] == "n1")
+    site.operate("credentials", "revoke", serial)
+    health = partial(site.run, "node", "health", "--profile", site.admin)
+    site.wait_until(lambda: "`farspan node check` for n1" in " ".join(health()[1].split()))
+    code, said = site.run("node", "check", site.config, "eu", "n1", "--json")
+    assert code and "certificate is revoked" in said and "credentials renew" in said
+    site.json("credentials", "renew", site.config, "eu", "n1")
+    site.wait_until(lambda: health()[0] == 0)
 
 
 def test_credentials_are_revoked_and_rotated_on_a_running_site(site):

@@ -21,7 +21,7 @@ from farspan.disk import write_durably
 from farspan.errors import FarspanError, Unavailable
 from farspan.node.folder import check_label
 from farspan.node.status_problems import CERTIFICATE_NOTICE_DAYS, DAY_S, LOW_DISK_BYTES
-from farspan.transport.identity import ROTATE_ADVICE, Identity
+from farspan.transport.identity import IS_REVOKED, ROTATE_ADVICE, Identity
 from farspan.transport.sockets import CONNECT_TIMEOUT_S, has_bbr, listen
 from farspan.units import describe_count
 
@@ -179,7 +179,7 @@ def _links() -> Finding:
 
 
 def _reach(identity: Identity, site: str, node: str, address: str) -> Finding:
-    """Any HTTP answer proves that each end accepts the other's certificate."""
+    """Any HTTP answer proves that each end trusts the other's authority."""
     host, port = split_address(address)
     link = http.client.HTTPSConnection(
         host, port, timeout=CONNECT_TIMEOUT_S, context=identity.client_context(site)
@@ -189,7 +189,8 @@ def _reach(identity: Identity, site: str, node: str, address: str) -> Finding:
         found = identity.caller(link.sock.getpeercert(binary_form=True)).name
         started_s = time.monotonic()
         link.request("GET", "/v1/health")
-        date = link.getresponse().headers["Date"]
+        answer = link.getresponse()
+        date, body = answer.headers["Date"], answer.read()
         round_trip_s = time.monotonic() - started_s
     except ssl.SSLCertVerificationError as error:
         return "failed", f"{address} is not trusted as a node of {site}: {error.verify_message}"
@@ -205,6 +206,11 @@ def _reach(identity: Identity, site: str, node: str, address: str) -> Finding:
         link.close()
     if found != node:
         return "failed", f"{address} is node {found}"
+    if IS_REVOKED.encode() in body:
+        return "failed", (
+            f"{address} says that this node's certificate {IS_REVOKED}; "
+            "give it a new one with `farspan credentials renew`"
+        )
     offset_s = email.utils.parsedate_to_datetime(date).timestamp() - time.time()
     if abs(offset_s) > CLOCK_WARNING_S:
         return "warning", f"its clock is {offset_s:+.0f} s from this machine's"

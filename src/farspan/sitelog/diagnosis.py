@@ -25,7 +25,8 @@ def diagnose(core: Core, disk_error: str | None) -> str | None:
             return f"node {core.node} has an empty log and waits for {missing} to start"
         return (
             f"the site has no leader and waits for {missing}; start them, or if they are gone "
-            f"for good, run {RECOVER}"
+            f"for good, run {RECOVER}. If they are running, `farspan node check` for "
+            f"{core.node} says why they do not answer it"
         )
     if lost := ", ".join(election.lost_disks()):
         return (

@@ -21,6 +21,7 @@ from farspan.errors import BadInput, Forbidden
 from farspan.transport.api import ANY_CLIENT, Caller
 
 REMEMBERED_CERTIFICATES = 4096
+IS_REVOKED = "is revoked"
 ROTATE_ADVICE = "its site must run `farspan credentials rotate-authority`, then renew"
 
 Authorities = dict[str, list[x509.Certificate]]  # by site
@@ -94,7 +95,7 @@ class Identity:
 
     def check_not_revoked(self, caller: Caller) -> None:
         if self.is_revoked(caller):
-            raise Forbidden(f"the certificate of {caller.name} ({caller.serial}) is revoked")
+            raise Forbidden(f"the certificate of {caller.name} ({caller.serial}) {IS_REVOKED}")
 
     def _check_own(self, own: x509.Certificate, authorities: Authorities) -> Caller:
         config, path = self._config, self._config.key_file
