@@ -469,5 +469,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [The status page misled in five places](bug-the-status-page-misled.md)
 - [The nodes' keys in Kubernetes](node-keys-in-kubernetes.md)
 - [The row bound can cost ordinary rows over 0.2%](bug-the-row-bound-s-own-cost.md)
+- [A revoked node got the wrong advice](bug-a-revoked-node-got-wrong-advice.md)
+- [Readers of a scratch file shared one writable copy](bug-shared-scratch-was-writable.md)
 
 </details>

@@ -298,3 +298,10 @@ Independent, model-run reviews found these tests weaker after the fixes for 0.8.
 | `jobs/test_erasure_order.py` | Its random repeats keep their ids. One under a new id keeps a readmitted key out, which `known/test_restores.py` shows. |
 | `jobs/test_repair.py`, and the tests of retiring and of wiping all sites | Each has lost one order of events. |
 | `border/test_relay.py`, round trips | A first sample that is always too high. |
+
+## Checks that were restored for 0.9.0
+
+| test | now |
+| --- | --- |
+| `engine/test_memory.py` | An array from a scratch file must be read-only again. The product failed that: readers shared one writable copy. It is now read-only. |
+| Private accuracy | [The row bound's own cost](bug-the-row-bound-s-own-cost.md) is checked against the true rows. |

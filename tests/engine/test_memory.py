@@ -29,6 +29,7 @@ def test_scratch_holds_values_up_to_a_limit_and_spills_them_unchanged(tmp_path):
     assert scratch.hold(first, value, 400_000)
     assert not scratch.hold(second, value, 400_000)
     scratch.store(second, value, 400_000)
+    assert not scratch.get(second)[0].flags.writeable
     assert all(map(np.array_equal, scratch.get(second), value))
     assert scratch.resident_bytes(first) and not scratch.resident_bytes(second)
     scratch.drop(first, second)

@@ -102,7 +102,7 @@ class Forward(NamedTuple):
                 return np.empty((rows[shard], width), real)
             found = await site.cached(name := f"{scores.name} before {strip}", shard)
             site.drop(name, [shard])
-            return found[0] if found else None
+            return np.require(found[0], requirements="W") if found else None
 
         async def add(strips: range, w: Records) -> None:
             async def one(group: list[int]) -> None:

@@ -119,6 +119,7 @@ class DiskArray:
         with self._reading:
             if self._whole is None or (data := self._whole()) is None:
                 data = self._blocks(0, len(self.place.checksums))
+                data.flags.writeable = False
                 self._whole = weakref.ref(data)
             return data
 
