@@ -17,3 +17,5 @@
 **Test.** `tests/inputs/test_truncation.py`.
 
 **Cost.** Two short reads for each file that has checksums. A file that is edited by hand is refused until its `.crc` is removed, as Hadoop refuses it.
+
+**What a review found.** A cut `eu.csv` loaded beside a whole `us.csv` and `_SUCCESS`, since only names of one series counted as other parts. Under a marker, every file of that ending now counts. An emptied first part dropped its users from a full load without a word. Spark's own has the same bytes, so it still loads, but with a warning.

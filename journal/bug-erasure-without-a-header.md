@@ -6,7 +6,7 @@
 
 **Cause.** Both rules came from tables of entries, where the user comes first and a record has two fields.
 
-**Fix.** If the first column could be line numbers, or looks like the second, and none of its values repeats, an erasure needs `--user-column`. A line that could be one key is never skipped.
+**Fix.** Without a header, an erasure needs `--user-column`, unless the lines have values and the first column could not be line numbers. A first try let any repeat in that column settle it, and a review broke that with one request for two accounts. A line that could be one key is never skipped.
 
 **Test.** `test_an_erasure_guesses_nothing` in `tests/inputs/test_no_guesses.py`.
 

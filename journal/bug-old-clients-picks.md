@@ -4,6 +4,6 @@
 
 **Cause.** A client of 0.7.0 plans parts without room for their picks. The node scored such a part in pieces, but then joined and encoded them, and so held it three times.
 
-**Fix.** The pieces are sent as they are, between msgpack's headers.
+**Fix.** The pieces are sent as they are, between msgpack's headers, and a node holds one such part at a time.
 
 **Test.** `tests/scores/test_parts.py`.

@@ -13,3 +13,5 @@ Refusing every name whose pieces are items was rejected, since a catalogue of so
 **Test.** `tests/inputs/test_packed_fields.py`.
 
 **Cost.** An svmlight file without labels whose rows all start in its first columns needs `--no-labels`. A chunk with unknown items has up to 2,000 names split for each mark.
+
+**What a review found.** One new title such as `Paris, Texas` stopped a night. One name in that form now proves nothing, and `--unknown-items skip` is not checked, since it sends no name and reports what it left out. Words that change places count only if the lists differ in length, or routes such as `LHR|JFK` would be refused.

@@ -19,7 +19,9 @@ def with_users(folder, users):
     return write(folder, "a.csv", "user;item\n" + "".join(f"{user};a\n" for user in users))
 
 
-@pytest.mark.parametrize("user", ["12.345.678", "1.001", "1\u2019001", "\uff11\uff12"])
+@pytest.mark.parametrize(
+    "user", ["12.345.678", "1.001", "1.234.567.890", "1,23,45,678", "1\u2019001", "\uff11\uff12"]
+)
 def test_a_user_s_number_in_a_local_form_is_refused(tmp_path, user):
     with pytest.raises(BadInput, match=r"line 3: .* --verbatim-ids"):
         read(with_users(tmp_path, ["999", user]))
@@ -44,7 +46,14 @@ def test_a_hole_in_an_ignored_column_hides_no_lines(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "copy", ["eu/plays(1).csv", "eu/plays - Kopie.csv", "eu/Copy of plays.csv", "eu copy/plays.csv"]
+    "copy",
+    [
+        "eu/plays(1).csv",
+        "eu/plays - Kopie.csv",
+        "eu/Copy of plays.csv",
+        "eu copy/plays.csv",
+        "eu/plays - 2027-01-05T101500.123.csv",
+    ],
 )
 def test_a_copy_does_not_count_twice_whatever_it_is_called(tmp_path, copy):
     for name in "eu/plays.csv", copy:
@@ -84,7 +93,7 @@ def test_a_list_to_erase_may_have_a_header_of_two_words(tmp_path):
     assert next(source.read()).keys.to_pylist() == ["ann", "bo"]
 
 
-@pytest.mark.parametrize("key", ["cy,by mail", "cy\t1", "'cy'"])
+@pytest.mark.parametrize("key", ["cy,by mail", "cy; web", "cy\t1", "'cy'"])
 def test_even_one_key_with_a_note_or_quotes_stops_an_erasure(tmp_path, key):
     with pytest.raises(BadInput, match=r"\.json list"):
         _keys([], write(tmp_path, "a.txt", f"ann\nbo\n{key}\n"))
@@ -109,6 +118,7 @@ def test_a_position_that_is_no_text_is_named():
     ("files", "cause"),
     [
         ({"a.tsv": 'user\titem\n9f3ab1\t"Heroes\n77c0ee\tvinyl 12"\n'}, "a quote here"),
+        ({"a.tsv": 'user\titem\nC1\t"Heroes\nC10001\tvinyl 12"\n'}, "a quote here"),
         ({"a.csv": "user,item,data\nu,a,20270105\n"}, "may be times"),
         ({"a.csv": TEXT, "a (Bo's conflicted copy 2027-01-05).csv": TEXT + "v,a,1\n"}, "its copy"),
     ],

@@ -28,9 +28,10 @@ def test_pairs_that_cannot_be_labels_need_no_option(tmp_path, text):
 @pytest.mark.parametrize("items", ["[jazz, soul]", "jazz|soul", "{jazz,soul}", "soul;new;jazz"])
 def test_a_list_of_bare_words_does_not_become_an_item(site, items):
     site.client.create_dataset("d", items=["jazz", "soul"])
-    for unknown_items in "add", "skip", "refuse":
+    for unknown_items in "add", "refuse":
         with pytest.raises(BadInput, match="is a list of items"):
             site.load([("ann", items, 1)], unknown_items=unknown_items)
+    assert site.load([("ann", items, 1)], unknown_items="skip").left_out == {items: 1}
     assert list(site.client.catalogue("d")) == ["jazz", "soul"]
 
 
@@ -47,6 +48,7 @@ def test_a_list_shows_without_a_catalogue(items):
     "items",
     [
         ["shoe|red", "shoe|blue", "hat|red", "hat", "shoe"],
+        ["Paris", "Texas", "Paris, Texas"],
         ["LHR|JFK", "JFK|LHR"],
         ["1|2", "2|1", "2|3", "3|1"],
         ["Music", "Music|Jazz", "Music|Jazz|Bebop"],

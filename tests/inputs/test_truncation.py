@@ -38,7 +38,7 @@ def open_full(folder, **options):
     [
         ({"plays.csv": ENDED + UNENDED}, True),
         ({"data_20270105T000000.csv": ENDED + UNENDED}, True),
-        ({"north.csv": ENDED, "south.csv": UNENDED}, True),
+        ({"north.csv": ENDED, "south.csv": UNENDED}, False),
         ({"week1.csv": ENDED, "week2.csv": UNENDED}, False),
         ({"week1.csv": ENDED[:-1], "week2.csv": UNENDED}, True),
         ({"part-0.csv": ENDED[:-1], "part-1.csv": UNENDED}, False),
@@ -54,6 +54,8 @@ def test_a_last_line_needs_no_end(tmp_path, files, marker):
     ("files", "marker"),
     [
         ({"week1.csv": ENDED, "week2.csv": UNENDED}, True),
+        ({"north.csv": ENDED, "south.csv": UNENDED}, True),
+        ({"0.part.csv": UNENDED}, True),
         ({"data_0.csv": UNENDED, "data_1.csv": ENDED}, False),
         ({"plays-000000000000.csv": ENDED, "plays-000000000001.csv": UNENDED}, False),
         ({SPARK(0): UNENDED}, False),
@@ -84,8 +86,9 @@ def test_a_cut_is_found_anywhere_if_the_export_gives_the_length(tmp_path, size, 
         {"0.csv": ENDED, "1.csv": "", ".1.csv.crc": checksums("")},
     ],
 )
-def test_a_full_load_takes_the_empty_parts_that_jobs_write(tmp_path, files):
+def test_a_full_load_takes_the_empty_parts_that_jobs_write(tmp_path, files, caplog):
     open_full(export(tmp_path, files), format="csv")
+    assert ("counts as no rows" in caplog.text) == (".1.csv.crc" not in files)
     assert read(tmp_path, format="csv") == {"u1": {"7": 12}}
 
 

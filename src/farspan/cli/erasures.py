@@ -9,7 +9,6 @@ import typer
 from typer import Argument, Option
 
 from farspan.cli.common import JsonOption, ProfileOption, connect, note, show, table
-from farspan.cli.name_lists import RECORD
 from farspan.cli.rows import read_lines, rows, when
 from farspan.errors import BadInput, NotReady
 
@@ -140,7 +139,7 @@ def _keys(named: list[str], path: Path | None) -> list[str]:
     listed = read_lines(path) if path else []
     if path and path.suffix.lower() != ".json":
         for key in listed:
-            if key != key.strip().strip('"') or re.fullmatch(f"'.*'|{RECORD}", key):
+            if key != key.strip().strip('"') or re.fullmatch(r"'.*'|.*[\t,;].*", key):
                 raise BadInput(
                     f"{path}: the key {key!r} has a space, a quote or a separator; "
                     "remove that, or if it is part of the key, give the keys as a .json list"

@@ -95,7 +95,8 @@ class Columns:
         if (unknown := columns < 0).any():
             if self.count and source.heading and source.heading.by_order and unknown.mean() > 0.5:
                 self._check_not_swapped(entries)
-            if not source.verbatim and (listed := next(lists_among(items, self._known), None)):
+            may_be_sent = self.unknown_items != "skip" and not source.verbatim
+            if may_be_sent and (listed := next(lists_among(items, self._known), None)):
                 first = int(np.argmax(positions == pc.index(items, listed).as_py()))
                 raise BadInput(f"{entries.where(first)}: the item {listed!r:.80} {LISTED}")
             if self.unknown_items == "refuse":

@@ -16,7 +16,7 @@ from farspan.inputs.changes import check_no_change
 from farspan.inputs.choice import Choice, choose
 from farspan.inputs.days import Days
 from farspan.inputs.decimals import Numbers
-from farspan.inputs.dialect import Dialect, is_number, known_names, sniff, stem
+from farspan.inputs.dialect import Dialect, is_number, known_names, sniff
 from farspan.inputs.entries import Entries, Source, Where
 from farspan.inputs.files import File
 from farspan.inputs.ids import as_texts
@@ -98,11 +98,10 @@ def _choose(file: File, dialect: Dialect, options: ReadOptions) -> Choice:
 
 
 def _check_no_requests(file: File, sample: list[list[str]]) -> None:
-    """A list of users to erase may start each line with its number, or have several on a line."""
+    """A list of users to erase may start with each request's number. Entries have a value."""
     firsts = [fields[0] for fields in sample]
-    is_numbered = all(map(str.isdecimal, firsts))
-    are_alike = all(stem(fields[0]) == stem(fields[1]) for fields in sample)
-    if len(set(firsts)) == len(firsts) and (is_numbered or are_alike):
+    is_numbered = all(map(str.isdecimal, firsts)) and 2 * len(set(firsts)) > len(firsts)
+    if is_numbered or not all(len(fields) > 2 and is_number(fields[2]) for fields in sample):
         raise BadInput(
             f"{file} has no header, so nothing settles which column holds the users to erase; "
             "give its position with --user-column"

@@ -4,6 +4,7 @@ Read as a name, a user's whole row would go to every site. But titles and compos
 same marks. What tells a list is that its pieces are items themselves.
 """
 
+import re
 from collections import Counter
 from collections.abc import Iterator
 
@@ -15,6 +16,7 @@ from farspan.inputs.ids import as_texts
 from farspan.inputs.names import Names
 
 MARKS = "|;,"
+TITLE = r"\w[^,]*, [^,]*"  # as `Paris, Texas`; one such name proves nothing
 SAMPLE = 2000  # names of each chunk, for each mark
 
 
@@ -38,6 +40,8 @@ def _lists_with(mark: str, items: pa.Array, known: Names) -> list[str]:
     moving = Counter(each for each, _ in places if vary and not each.isdecimal())
     are_items = {*pieces.filter(alone).to_pylist(), *(p for p, n in moving.items() if n > 1)}
     found = [name for name, own in split.items() if _is_list(own, are_items)]
+    if len(found) == 1 and re.fullmatch(TITLE, found[0]):
+        return []
     has_titles = bool(found) and pc.match_substring(known.texts, mark).true_count > 0
     return found if 2 * len(found) > len(marked) + has_titles else []
 

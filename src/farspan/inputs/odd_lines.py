@@ -94,9 +94,9 @@ def check_no_comment(block: LineBlock, dialect: Dialect) -> None:
             )
 
 
-def _form(key: str) -> str:
+def _forms(key: str) -> set[str]:
     """What keys from one generator have in common. Hashes have no stem."""
-    return "" if re.fullmatch(r"[\da-fA-F-]{6,}|\d+", key) else stem(key)
+    return {stem(key), ""} if re.fullmatch(r"[\da-fA-F-]{6,}|\d+", key) else {stem(key)}
 
 
 def check_no_stray_quote(block: LineBlock, dialect: Dialect, choice: Choice, records: int) -> None:
@@ -105,7 +105,8 @@ def check_no_stray_quote(block: LineBlock, dialect: Dialect, choice: Choice, rec
         return
     text, separator = block.text, dialect.syntax.separator
     user, *others = choice.positions
-    users = {_form(fields[user]) for fields in dialect.sample} if user in choice.stored else set()
+    sample = dialect.sample if user in choice.stored else []
+    users = {form for fields in sample for form in _forms(fields[user])}
     value = next((at for at in others[1:] if at in choice.stored), None)
     for quoted in re.finditer(f'"(?<![^{re.escape(separator)}\n]")(?:[^"]++|"")*+"', text):
         if "\n" not in quoted[0]:
@@ -120,7 +121,7 @@ def check_no_stray_quote(block: LineBlock, dialect: Dialect, choice: Choice, rec
         if not all(fields[at] for fields in rest for at in choice.stored):
             continue
         if value is None:
-            fit = len(rest) > 1 or not users or _form(rest[0][user]) in users
+            fit = len(rest) > 1 or not users or not users.isdisjoint(_forms(rest[0][user]))
         else:
             fit = all(is_number(fields[value]) for fields in rest)
         if fit:

@@ -19,6 +19,7 @@ COPY = (
     r"( \(\d{1,2}\)| - Copy( \(\d+\))?| copy( \d+)?| \(copy\)| \([^/]*conflicted copy[^/]*\))"
     r"(?=\.[^/]*$)"
 )
+PERIOD = r"[\W_]*\d{4}([-_.]?\d\d){0,2}[\W_]*"
 ARROW_PART = r"(.*)/([\da-f]{32})-\d+\.parquet"  # pandas and pyarrow draw the name for each write
 _MOST_ALIKE = 100  # files of one size to compare each with, since all shards may have that size
 
@@ -75,9 +76,9 @@ def _check_no_renamed_copies(sources: Sequence[Source]) -> None:
 
 
 def _adds_words(name: str, longer: str) -> bool:
-    """One that adds a year or a date names another export."""
+    """One that adds only a year or a date names another export."""
     same = next((at for at, each in enumerate(name) if each != longer[at]), len(name))
-    is_dated = re.findall(r"\d{4,}", name) != re.findall(r"\d{4,}", longer)
+    is_dated = re.fullmatch(PERIOD, longer[same : same + len(longer) - len(name)])
     return not is_dated and longer.endswith(name[same:]) and series_of(name) != series_of(longer)
 
 

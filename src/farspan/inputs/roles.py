@@ -204,7 +204,10 @@ def user_column(
     if layout.numbered:
         return 0 if layout.numbered == 1 and "user" not in map(role_of, names) else None
     roles = {*map(role_of, names), *(r for r, asked in asked_columns(options).items() if asked)}
-    numbers_lines = any(_is(f"id|{OTHER_ID}", name) and not role_of(name) for name in names)
+    numbers_lines = any(
+        _is(f"id|no|nr|number|ticket|request|{OTHER_ID}", name) and not role_of(name)
+        for name in names
+    )
     if roles & {"item", "value"} if "user" in roles else "item" in roles and not numbers_lines:
         return None
     named = [name for name in names if role_of(name) == "user"]

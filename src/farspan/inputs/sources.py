@@ -1,5 +1,6 @@
 """Opens whatever a user hands over: files, folders of files, matrices and tables."""
 
+import logging
 import os
 import re
 import zipfile
@@ -73,6 +74,8 @@ DAMAGE = (
     pa.ArrowException,
 )
 
+logger = logging.getLogger(__name__)
+
 
 def open_sources(
     data: Any, options: ReadOptions, full: bool = False, users_only: bool = False
@@ -94,6 +97,9 @@ def open_sources(
     check_same_columns(sources, options)
     if (empty := walker.empty or _doubtful_part(sources)) and full:
         raise may_have_failed(empty)
+    if full and (unproven := [each.name for each in sources if each.of_empty_task]):
+        advice = "if a failed copy has emptied it, copy it again and repeat this load"
+        logger.warning("%s: warning: this empty part counts as no rows; %s", unproven[0], advice)
     return [replace(each, beside_empty=empty, verbatim=options.verbatim_ids) for each in sources]
 
 

@@ -30,8 +30,9 @@ ANYWHERE = {
     r"""^[\[{]\s*(['"](?s:.*)['"\d]|\d+([,\s]+\d+)+)[\]}]$""": LISTED,
 }
 WHOLE_FLOAT = r"^[+-]?(\d+[.,]0*|\d{1,3}([, ']\d{3})+)$"  # among words, it is a name
-# With points between thousands, or in wide digits. Four groups may be an IP address.
-LOCAL_NUMBER = r"^([1-9]\d{0,2}([.\x{2019}]\d{3}){1,2}|[\x{ff10}-\x{ff19}]+)$"
+# With points between thousands, in India's groups, or in wide digits.
+LOCAL_NUMBER = r"^([1-9]\d{0,2}([.\x{2019}]\d{3})+|\d\d?(,\d\d)+,\d{3}|[\x{ff10}-\x{ff19}]+)$"
+ADDRESS = r"^((25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)\.){3}(25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)$"
 QUOTED = r"^'.*'$"
 POWER = r"^\d[eE]\d\d?$"  # which may be an item's name
 # Latin letters are composed.
@@ -135,9 +136,10 @@ def _damaged(distinct: pa.Array, role: str) -> dict[str, str]:
 
 
 def _has_other_points(ids: pa.Array) -> bool:
-    """Whether points belong to these ids, as to Google Analytics' `1234567.1700000000`."""
+    """Whether points belong to these ids, as to IP addresses or `1234567.1700000000`."""
     pointed = _matching(ids, r"^\d+(\.\d+)+$")
-    return len(_matching(pointed, LOCAL_NUMBER)) < len(pointed)
+    are_addresses = 0 < len(pointed) == len(_matching(pointed, ADDRESS))
+    return are_addresses or len(_matching(pointed, LOCAL_NUMBER)) < len(pointed)
 
 
 def _twins(distinct: pa.Array) -> list[str]:

@@ -13,7 +13,7 @@ from farspan.errors import BadInput
 from farspan.inputs.files import File
 from farspan.inputs.unfinished import SUCCESS, series_of
 
-PART = r"part[-_.]([mr]-)?\d+|data_\d{1,3}(?!\d)|\d+_part_\d+|\d{5}-of-\d{5}|(?<![\dT])0{4}\d+"
+PART = r"part[-_.]([mr]-)?\d+|data_\d{1,3}(?!\d)|\d+[_.]part[_.]|\d{5}-of-\d{5}|(?<![\dT])0{4}\d+"
 SPARK_PART = r"part-\d{5,}-.*[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}.*[-.]c\d{3}\..*"
 # Spark's data frames leave an empty file only for their first task, and MapReduce for any.
 EMPTY_TASK = r"part-00000\b.*|part-([mr]-)?\d{5}"
@@ -65,7 +65,7 @@ def check_unended(file: File, line: int) -> None:
     name = file.path.name
     is_marked = file.finished or SUCCESS in file.beside
     signs = is_marked + bool(re.search(PART, name)) + bool(re.fullmatch(SPARK_PART, name))
-    if signs > 1 or (signs and _other_parts_end(file)):
+    if signs > 1 or (signs and _other_parts_end(file, is_marked)):
         raise BadInput(
             f"{file}, line {line}: this last line has no end, unlike those that a job "
             "writes, so the file may be cut short; copy it again, or end that line"
@@ -79,8 +79,13 @@ def may_be_left_empty(file: File) -> bool | None:
     return False if re.fullmatch(SPARK_PART, file.path.name) else None
 
 
-def _other_parts_end(file: File) -> bool:
-    """A writer ends all of its parts alike, so a few speak for them."""
+def _other_parts_end(file: File, is_marked: bool) -> bool:
+    """A writer ends all of its parts alike. A marker says that one wrote the whole folder."""
     own, series = file.path.name, series_of(file.path.name)
-    others = (file.parent / n for n in file.beside if n != own and series_of(n) == series)
+    others = (
+        file.parent / name
+        for name in file.beside
+        if name != own and not name.startswith(("_", "."))
+        if (name.endswith(file.path.suffix) if is_marked else series_of(name) == series)
+    )
     return any(each.tail(2).rstrip(b"\0").endswith((b"\n", b"\r")) for each in islice(others, 3))

@@ -6,6 +6,7 @@ of it. So no cut is pinned, no erasure waits for a run, and a fault costs only t
 
 import asyncio
 from collections.abc import Callable, Sequence
+from contextlib import nullcontext
 
 import numpy as np
 from aiohttp import web
@@ -70,6 +71,7 @@ class ScoreService:
         self._keyed = Keyed(rows.store, rows.catalogues)
         self.cache = Cache(host, reads)
         self._parts = asyncio.Semaphore(PARTS_AT_ONCE)
+        self._oversized = asyncio.Lock()
         self._lookups = asyncio.Semaphore(LOOKUPS_AT_ONCE)
         path = "/v1/models/{model}/versions/{version}/scores"
         host.api.route("POST", path + "/plan", "scorer", self._plan)
@@ -99,17 +101,18 @@ class ScoreService:
 
     async def _part(self, request: web.Request) -> web.StreamResponse:
         asked, held = await read_json(request, PartRequest), await self._open(request)
-        async with self._parts:
-            failpoint("scores.before_part")
-            body = await self._host.compute(Part.encode, await self._scored(held, asked))
-            failpoint("scores.after_part")
-            return await send(request, body, {"Content-Type": BINARY})
-
-    async def _scored(self, held: Held, asked: PartRequest) -> list[Part]:
-        """In pieces, if the plan was made without room for the picks."""
         plan, k = asked.plan, held.manifest.solution.k
         size = self._rows.size_bound(self._cut_that_fits(held, plan.scope, plan.parts))
         count = max(1, self._parts_for(*size, k, asked.top) // plan.parts)
+        async with self._oversized if count > 1 else nullcontext(), self._parts:
+            failpoint("scores.before_part")
+            body = await self._host.compute(Part.encode, await self._scored(held, asked, count))
+            failpoint("scores.after_part")
+            return await send(request, body, {"Content-Type": BINARY})
+
+    async def _scored(self, held: Held, asked: PartRequest, count: int) -> list[Part]:
+        """In pieces, if the plan was made without room for the picks."""
+        plan = asked.plan
 
         async def piece(number: int) -> Part:
             keys, scorer = await self._scorer(held, plan.scope, number, plan.parts * count)
