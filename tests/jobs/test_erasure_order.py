@@ -79,21 +79,23 @@ def test_once_nothing_is_missing_every_key_is_as_it_was(seed):
         assert not missing and site.outcome() == truth(requests)
 
 
+@pytest.mark.parametrize("replaced", ["c", "ac"])
 @pytest.mark.parametrize("seed", range(10))
-def test_repeating_the_records_in_their_order_is_enough_after_every_loss(seed):
+def test_repeating_the_records_in_their_order_is_enough_after_every_loss(seed, replaced):
     rng = random.Random(seed)
     for _ in range(20):
-        site, requests, witnesses, backups = Site(), {}, {"a": [], "c": []}, [([], [])]
+        site, requests, witnesses, backups = Site(), {}, {"a": [], "c": []}, [([], {})]
         lazy = rng.random() < 0.5
         for _ in range(4):
             for _ in range(4):
                 site.send(*draw(rng, requests))
-                backups.append((list(site.bars), site.recovery.settled))
+                backups.append((list(site.bars), dict(site.recovery.past)))
             if rng.random() < 0.3:
-                witnesses["c"] = []
-            witnesses = {w: woven(kept, None, notes_of(site.bars)) for w, kept in witnesses.items()}
-            bars, settled = rng.choice(backups)
-            site.bars, site.recovery = list(bars), Recovery(settled=settled)
+                witnesses |= {witness: [] for witness in replaced}
+            told = site.recovery.with_past("d", site.bars)
+            witnesses = {w: woven(kept, None, told) for w, kept in witnesses.items()}
+            bars, past = rng.choice(backups)
+            site.bars, site.recovery = list(bars), Recovery(past=dict(past))
             for witness in witnesses.items():
                 site.recall(*witness)
             records = list(requests.values())

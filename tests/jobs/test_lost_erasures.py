@@ -177,7 +177,7 @@ async def test_a_repeated_readmission_does_not_overrule_a_newer_erasure(stage, b
     assert (repeat.found, repeat.overruled) == (1, 1)
     await resume(stage)
     assert [(await stage.put("b", key, as_of=DAY)).erased_rows for key in "uv"] == [1, 0]
-    await told(stage, 7 if backed_up else 8)
+    await told(stage, 7 if backed_up else 11)  # a wiped site seals the old ones anew
     await lose(stage)  # the notes must now have the erasure last
     await replay()
     with pytest.raises(Conflict, match="d: erasure new of 1 key"):

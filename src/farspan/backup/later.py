@@ -7,8 +7,8 @@ from typing import Any
 
 from farspan.exposure.books import Books
 from farspan.jobs.erasure_order import lost_of, notes_of
-from farspan.jobs.lost_erasures import bars_of
-from farspan.jobs.state import drop_key
+from farspan.jobs.lost_erasures import all_bars, bars_of
+from farspan.jobs.recovery import name_of
 
 TABLES = {"erasure_notes", "exposure", "revoked", "rows"}
 
@@ -30,13 +30,9 @@ def keep_spent(restored: States, later: States) -> None:
 def owe_erasures(restored: States, later: States, backup: str) -> None:
     """A later backup counts like a site that remembers."""
     recovery, rows = restored["jobs"].recovery, restored["rows"]
-    for name, ledger in later["rows"].ledgers.items():
-        lost = lost_of(notes_of(ledger.bars), bars_of(rows, name), recovery.settled)
-        recovery.owe(drop_key(ledger.dataset), f"backup {backup}", lost)
+    for dataset, bars in all_bars(later["rows"]).items():
+        lost = lost_of(notes_of(bars), bars_of(rows, name_of(dataset)), recovery.settled)
+        recovery.owe(dataset, f"backup {backup}", lost)
     for name, deletion in later["rows"].deletions.items():
         if name not in rows.ledgers:
             rows.deletions[name] = rows.deletion(name).joined(deletion)
-    for name, remains in later["rows"].remains.items():
-        lost = lost_of(notes_of(remains.bars), bars_of(rows, name), recovery.settled)
-        deleted_id = max(later["rows"].deletion(name).ids, default="0")
-        recovery.owe(f"{name}/{deleted_id}", f"backup {backup}", lost)

@@ -40,6 +40,11 @@ class Item(Struct, frozen=True, array_like=True):
     kind: Kind
     identity: str  # a digest; for the ledger, whose segments only grow, the name and length
 
+    @property
+    def length(self) -> int:
+        """Of a segment of the ledger, in bytes."""
+        return int(self.identity.rpartition(" ")[2])
+
     def file_name(self, secret: bytes) -> str:
         return keys.derive(secret, "name", self.kind, self.identity)[:20].hex()
 

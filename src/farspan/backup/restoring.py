@@ -11,7 +11,7 @@ from farspan.backup import contents, later, signing
 from farspan.backup.api import Progress, Report, RestoreRequest
 from farspan.backup.contents import Stored
 from farspan.backup.later import States
-from farspan.backup.manifest import Body, Manifest
+from farspan.backup.manifest import Body, Item, Manifest
 from farspan.backup.repository import FILES, Repository
 from farspan.backup.site import TABLE, Site
 from farspan.backup.transfer import DOWNLOAD, Done, Task, get
@@ -23,6 +23,7 @@ from farspan.jobs import node_keys
 from farspan.jobs.restores import begin_new_history
 from farspan.placement import Placement
 from farspan.rows.commands.loads import for_restore
+from farspan.rows.state import State
 from farspan.sitelog import restoring
 from farspan.sitelog.table import Entry, Unreadable
 from farspan.transport.authority import AUTHORITY_FILE
@@ -48,6 +49,8 @@ class Restoring:
         self._attempt = secrets.token_hex(8)
         self._written: list[int] = []  # sizes
         self._notes: list[str] = []
+        self._deleted: list[str] = []  # the backup's datasets that the site is about to drop again
+        self._later_segments: dict[str, tuple[bytes, Item]] = {}  # with their backups' secrets
 
     async def restore(self) -> Report:
         site, log = self._site, self._host.log
@@ -65,6 +68,7 @@ class Restoring:
         for_restore(states["rows"])
         for name in names[names.index(manifest.name) + 1 :]:
             await self._take_in_later(states, name)
+        await self._note_deleted(states["rows"])
         await log.restoring.propose(restoring.Freeze(self._attempt))
         try:
             self._check_empty()
@@ -75,12 +79,25 @@ class Restoring:
             raise
         return await self._report(manifest)
 
+    async def _note_deleted(self, rows: State) -> None:
+        """Their loads must not be shown as present, as the next dataset may have the same ids."""
+        await (services := self._site.services).await_check()
+        views = services.state.membership.heard.values()
+        for name, ledger in rows.ledgers.items():
+            if any(view.deletion(name).covers(ledger.dataset) for view in views):
+                self._deleted.append(name)
+                self._notes.append(
+                    f"dataset {name} was deleted after the backup; if it was declared again, "
+                    "repeat all loads of the new one"
+                )
+
     async def _report(self, manifest: Manifest) -> Report:
+        reached = (await self._site.reached()).items()
         return Report(
             backup=manifest.summary(),
             moved_files=len(self._written),
             moved_bytes=sum(self._written),
-            datasets=await self._site.reached(),
+            datasets={name: each for name, each in reached if name not in self._deleted},
             notes=self._notes,
         )
 
@@ -188,8 +205,31 @@ class Restoring:
             known = await self._run(self._read_tables, manifest, body, wanted)
             later.keep_spent(states, known)
             later.owe_erasures(states, known, name)
+            self._note_segments(body)
         except (BadInput, NotFound) as error:
             self._notes.append(f"the exposure and erasures of a later backup do not count: {error}")
+
+    def _note_segments(self, body: Body) -> None:
+        """Keep the longest copy of each segment of the audit ledger."""
+        for segment, item in body.ledger.items():
+            known = self._later_segments.get(segment)
+            if not known or known[1].length < item.length:
+                self._later_segments[segment] = body.secret, item
+
+    async def _copy_ledger(self, body: Body) -> None:
+        for segment in body.ledger | self._later_segments:
+            own, lines = body.ledger.get(segment), b""
+            if (longer := self._later_segments.get(segment)) and not (
+                own and own.length >= longer[1].length
+            ):
+                try:
+                    lines = await self._run(get, self._repository, *longer)
+                except (BadInput, NotFound) as error:
+                    self._notes.append(f"the audit ledger lacks a later backup's lines: {error}")
+            if own and not lines:
+                lines = await self._run(get, self._repository, body.secret, own)
+            if lines:
+                await self._copy_segment(segment, lines)
 
     async def _install(self, manifest: Manifest, body: Body, states: States) -> None:
         services, log, attempt = self._site.services, self._host.log, self._attempt
@@ -198,9 +238,8 @@ class Restoring:
         holders, processes = await self._spread(files, body.secret, epoch)
         await self._run(contents.relocate, states["rows"], states["versions"], holders, epoch)
         self._progress.phase = "installing the tables"
-        for segment, item in body.ledger.items():
-            lines = await self._run(get, self._repository, body.secret, item)
-            await self._copy_segment(segment, lines)
+        await self._copy_ledger(body)
+        states["border"].tap = False  # its admin may have turned it off since
         entry = await restoring.skip_past(log.restoring, attempt, Entry(body.index, body.time_us))
         later.keep_spent(states, {name: log.parse(name, dump) for name, dump in log.dump().items()})
         begin_new_history(states["jobs"], services, body.time_us, entry)

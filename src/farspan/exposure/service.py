@@ -43,6 +43,8 @@ class Budget:
         self._table = host.log.table("exposure", dict[str, Books], Command, {}, apply)
         self.spread: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
         """Gives the other sites a moment to take this one's `statements`."""
+        self.check_current: Callable[[], None] = lambda: None
+        """Raises while a statement that the site has lost could undo an admin's command."""
         host.log.while_leader("exposure.forget", self._forget_samples)
         path = "/v1/datasets/{dataset}/exposure/"
         host.api.route("POST", path + "renew", "admin", self._renew)
@@ -231,6 +233,7 @@ class Budget:
     async def _renew(self, request: web.Request) -> web.Response:
         name, admin = path_name(request, "dataset"), caller(request)
         await self._host.log.sync()
+        self.check_current()
         for member, books in self._ledger(name).members.items():
             by = f"{admin.name}@{admin.site}"
             await self._table.propose(Renew(member, books.paid, by, books.whole.paid))
@@ -240,6 +243,7 @@ class Budget:
     async def _assign(self, shared: bool, request: web.Request) -> web.Response:
         await self._host.log.sync()
         name = self._rows.dataset(path_name(request, "dataset")).name
+        self.check_current()
         await self._table.propose(Assign(name, shared))
         await self.spread()
         return json_response(self.standing(name))

@@ -44,9 +44,15 @@ class Choices:
         self._site = site
         site.versions.reads.peers = lambda: site.peers
         site.versions.reads.committed = self._committed
+        site.versions.reads.check_choices = self._check_all_are_known
         site.trade_choices = self._trade
         site.serve(TRADE, self._hear)
         site.host.log.while_leader("jobs.choices", self._run)
+
+    def _check_all_are_known(self) -> None:
+        self._site.check_has_heard()
+        if self._site.doubts_members() and any(self._site.state.held_choices.values()):
+            self._site.state.check_caught_up()
 
     async def _run(self) -> None:
         site = self._site

@@ -229,6 +229,7 @@ class Forfeit(Struct, tag=True):
     site: str
     deleted: str = ""  # or of this one, whose deletion cannot have meant them
     refuses: bool = True  # the open jobs
+    loads: tuple[str, ...] = ()  # that it took into the deleted one during a loss
 
 
 class Settle(Struct, tag=True):
@@ -240,6 +241,7 @@ class Settle(Struct, tag=True):
     once: bool = False  # a repeat, with no change of rows between, is not another loss
     askings: int | None = None  # as in the table when the site found nothing else missing
     dormant: list[str] = []  # the deleted datasets whose erasures it still owes
+    files: bool = False  # the notes under their datasets' names
 
 
 class Spare(Struct, tag=True):

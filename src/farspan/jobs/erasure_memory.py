@@ -19,10 +19,10 @@ from farspan.jobs import erasure_order, lost_erasures, node_keys
 from farspan.jobs.commands import EnforceRecovery, HearWitness, Owe
 from farspan.jobs.erasure_order import SEALED_BYTES, Lost, Note, Replay
 from farspan.jobs.erasure_table import Change, Draw, Keep, Memory, Seal, Telling, apply
+from farspan.jobs.recovery import name_of
 from farspan.jobs.site import LONGEST_PAUSE_S, RETRY_S, SiteServices
-from farspan.jobs.state import drop_key
 from farspan.keystream import KEY_BYTES
-from farspan.rows.state import Ledger
+from farspan.rows.state import Bar
 from farspan.transport import keys
 from farspan.transport.api import Method, Slot
 
@@ -163,8 +163,8 @@ class ErasureMemory:
         told: object = None
 
         def news() -> object:
-            history, ledgers = site.state.history, site.rows.store.state.ledgers.values()
-            counts = {drop_key(x.dataset): self._covered(x, peer) for x in ledgers if x.bars}
+            history, own = site.state.history, lost_erasures.all_bars(site.rows.store.state)
+            counts = {dataset: self._covered(bars, peer) for dataset, bars in own.items() if bars}
             past = history.losses, history.open_loss() and list(site.state.unasked)
             return counts, len(self._table.state.slots), past, history.heard_from(peer).setbacks
 
@@ -186,16 +186,19 @@ class ErasureMemory:
         checked = site.agrees(peer) and peer not in site.unchecked_by()
         return checked and bool(self._table.state.slots) and not doubt
 
-    def _covered(self, ledger: Ledger, peer: str) -> int:
+    def _covered(self, bars: list[Bar], peer: str) -> int:
         """How many precede the mark that the other site has. So it would notice their loss."""
         mark = self._site.state.history.told_to(peer).confirmed
-        return bisect_right(ledger.bars, mark.time_us, key=lambda bar: bar.time_us)
+        return bisect_right(bars, mark.time_us, key=lambda bar: bar.time_us)
 
     async def _tell(self, peer: str, backoff: Backoff) -> None:
         site, memory = self._site, self._table.state
         secret_id = "" if site.state.history.open_loss() else self._secret_id()
-        ledgers = site.rows.store.state.ledgers.values()
-        own = {drop_key(ledger.dataset): self._notes_for(peer, ledger) for ledger in ledgers}
+        held = lost_erasures.all_bars(site.rows.store.state).items()
+        own = {dataset: self._notes_for(peer, dataset, bars) for dataset, bars in held}
+        for dataset, sources in site.state.recovery.owed.items() if secret_id else ():  # dormant
+            owed = (note for note in erasure_order.merged(sources.values()).notes if note.readable)
+            own[dataset] = list(dict.fromkeys([*own.get(dataset, []), *owed]))
 
         async def send(telling: Telling) -> Heads:
             return await site.border.call(peer, TELL, telling, timeout_s=TIMEOUT_S, backoff=backoff)
@@ -211,11 +214,11 @@ class ErasureMemory:
         if secret_id:
             await send(Telling(told_under=secret_id))
 
-    def _notes_for(self, peer: str, ledger: Ledger) -> list[Note]:
+    def _notes_for(self, peer: str, dataset: str, bars: list[Bar]) -> list[Note]:
         """During a loss, only the new erasures: repeats may still be in the wrong order."""
-        site, bars = self._site, ledger.bars[: self._covered(ledger, peer)]
+        site, bars = self._site, bars[: self._covered(bars, peer)]
         if loss := site.state.history.open_loss():
-            newer = Replay(lost_erasures.owed(site, ledger.dataset.name), bars).new_erasures()
+            newer = Replay(lost_erasures.owed(site, name_of(dataset)), bars).new_erasures()
             since_us = site.state.history.restored_us or loss.found_us
             return [Note.of(bar) for bar in newer if bar.marks and bar.time_us > since_us]
-        return erasure_order.notes_of(bars)
+        return site.state.recovery.with_past(name_of(dataset), bars)

@@ -17,7 +17,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from msgspec import Struct
 
-from farspan.rows.state import Bar
+from farspan.rows.state import FOREVER_US, Bar
 from farspan.rows.table.erasures import unpacked
 from farspan.rows.writing.readmitting import Order, Rival
 
@@ -73,7 +73,7 @@ class Note(Struct, frozen=True, array_like=True, omit_defaults=True):
 class Lost(Struct, frozen=True):
     """What another site or a later backup has of one dataset, if this site lacks some of that."""
 
-    after_us: int  # this site's own steps up to then are older than all of these
+    after_us: int  # this site's own steps up to then are older than all that it lacks
     notes: list[Note]  # oldest first
 
 
@@ -81,13 +81,12 @@ def notes_of(bars: Sequence[Bar]) -> list[Note]:
     """Those of releases up to 0.4.0 have no digest to know a repeat by, and so no note."""
     first = {bar.digest: bar for bar in reversed(bars)}
     asked = {(bar.id, bar.digest): bar for bar in reversed(bars)}
-    return [
-        Note.of(
-            bar, not (bar.marks or first[bar.digest] is bar), asked[bar.id, bar.digest] is not bar
-        )
-        for bar in bars
-        if bar.digest
-    ]
+
+    def note_of(bar: Bar) -> Note:
+        overrules = asked[bar.id, bar.digest] is not bar
+        return Note.of(bar, not (bar.marks or overrules or first[bar.digest] is bar), overrules)
+
+    return [note_of(bar) for bar in bars if bar.digest]
 
 
 def woven(kept: Sequence[bytes], after: bytes, told: Iterable[bytes]) -> list[bytes]:
@@ -101,14 +100,24 @@ def woven(kept: Sequence[bytes], after: bytes, told: Iterable[bytes]) -> list[by
     return sorted(places, key=places.__getitem__)
 
 
-def lost_of(notes: Sequence[Note], bars: Sequence[Bar], settled: Collection[Note] = ()) -> Lost:
-    """Without those that an earlier loss has `settled` and done without."""
+def lost_of(
+    notes: Sequence[Note],
+    bars: Sequence[Bar],
+    settled: Collection[Note] = (),
+    back_us: int = FOREVER_US,
+) -> Lost:
+    """Without those that an earlier loss has `settled` and done without.
+
+    The bars after `back_us` are from after the loss, whatever the clocks of the lost past said.
+    """
     own, done = notes_of(bars), set(settled)
     if done.union(own).issuperset(notes):
         return Lost(0, [])
     held = {note.request for note in own}
     notes = [note for note in notes if note.request in held or note not in done]
-    first_us = min((note.time_us for note in notes if note.readable), default=0)
+    first_us = min(
+        [back_us + 1, *(n.time_us for n in notes if n.readable and n.request not in held)]
+    )
     return Lost(max((n.time_us for n in own if n.time_us < first_us), default=0), notes)
 
 

@@ -9,22 +9,26 @@ from farspan.jobs import erasure_order
 from farspan.jobs.api import Finding, iso_time
 from farspan.jobs.commands import Owe
 from farspan.jobs.erasure_order import Lost, Note, Replay
+from farspan.jobs.recovery import name_of
 from farspan.jobs.site import RETRY_S, SETTLING_S, SiteServices
+from farspan.jobs.state import drop_key
 from farspan.rows.state import Bar, State
 from farspan.rows.writing.readmitting import Order
 
 NAMED = 10  # in a message
+_GONE = "gone"  # in place of the id of a dataset that the site has dropped
 _ACCEPTING = "`farspan site resume --accept-lost-erasures` lets erased users come back."
-
-
-def name_of(dataset: str) -> str:
-    """Erasures go by the name in a `drop_key`, since a dataset may come back with another id."""
-    return dataset.partition("/")[0]
 
 
 def bars_of(rows: State, name: str) -> list[Bar]:
     holder = rows.ledgers.get(name) or rows.remains.get(name)
     return holder.bars if holder else []
+
+
+def all_bars(rows: State) -> dict[str, list[Bar]]:
+    """By `drop_key`, also of the datasets that are gone."""
+    gone = {f"{name}/{_GONE}": each.bars for name, each in rows.remains.items()}
+    return gone | {drop_key(each.dataset): each.bars for each in rows.ledgers.values()}
 
 
 def owed(site: SiteServices, name: str) -> Lost:
@@ -40,7 +44,7 @@ def among(site: SiteServices, dataset: str, notes: list[Note]) -> Lost:
     bars = bars_of(rows, name)
     if name not in rows.ledgers and not site.state.history.open_loss():
         return Lost(0, [])
-    lost = erasure_order.lost_of(notes, bars, site.state.recovery.settled)
+    lost = erasure_order.lost_of(notes, bars, site.state.recovery.settled, site.back_since_us())
     if site.state.history.open_loss():
         return lost
     missed = Replay(erasure_order.merged([lost]), bars).due()
@@ -53,7 +57,8 @@ def _is_deleted(site: SiteServices, dataset: str) -> bool:
     name, _, own = dataset.partition("/")
     deletions = [rows.deletion(name), *(views[p].deletion(name) for p in site.peers if p in views)]
     return name not in rows.ledgers and any(
-        own in each.ids or own in map(str, range(each.first_generation)) for each in deletions
+        own in (_GONE, *each.ids) or own in map(str, range(each.first_generation))
+        for each in deletions
     )
 
 
@@ -86,9 +91,9 @@ async def order_of(
     site: SiteServices, name: str, readmission_id: str, digest: str, bars: list[Bar]
 ) -> Order:
     """The erasures that may have come after the readmission of this digest, if that was lost."""
-    if not (loss := site.state.history.open_loss()):
+    if not site.state.history.open_loss():
         return Order([])
-    since_us = min(site.state.history.restored_us or loss.found_us, site.started()[0])
+    since_us = site.back_since_us()
     if any(bar.time_us > since_us and not bar.from_day for bar in bars):
         await wait_at_most(site.host.log.until(lambda: not site.state.unasked), SETTLING_S)
         if not Replay(owed(site, name), []).knows(digest):

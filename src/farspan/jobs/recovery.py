@@ -3,12 +3,15 @@
 The site is recovering exactly while `History.open_loss` finds a loss. All else follows from that.
 """
 
+import heapq
 from collections.abc import Collection
+from itertools import chain
 
-from msgspec import Struct
+from msgspec import Struct, field
 
-from farspan.jobs.erasure_order import Lost, Note
+from farspan.jobs.erasure_order import Lost, Note, notes_of
 from farspan.jobs.history import Told
+from farspan.rows.state import Bar
 
 
 class Standing(Struct, frozen=True):
@@ -24,9 +27,14 @@ class Recovery(Struct):
 
     in_force: bool = False  # the entries before that are applied as by releases up to 0.7.0
     owed: dict[str, dict[str, Lost]] = {}  # by `drop_key`, and the site or backup that knows of it
-    settled: list[Note] = []  # that earlier losses owed, and that were repeated or given up
+    # By the dataset's name: the notes that earlier losses owed, and that were repeated or given up.
+    past: dict[str, list[Note]] = {}
+    unfiled: list[Note] = field(default_factory=list, name="settled")  # the same, of release 0.8.0
     witnesses: dict[str, bool] = {}  # that have answered: whether each still had this site's notes
     recovering: list[str] = []  # those that may have lacked their own past when they answered
+    dropped: dict[
+        str, list[str]
+    ] = {}  # by dataset: loads that it took before it heard of a deletion
 
     def owe(self, dataset: str, source: str, lost: Lost) -> None:
         """Until the loss is settled, this only grows."""
@@ -40,9 +48,27 @@ class Recovery(Struct):
         self.recovering = [other for other in self.recovering if other != peer]
         self.recovering += [peer] * recovering
 
-    def settle(self, dormant: Collection[str] = ()) -> None:
+    @property
+    def settled(self) -> set[Note]:
+        return set(self.unfiled).union(*self.past.values())
+
+    def with_past(self, name: str, bars: list[Bar]) -> list[Note]:
+        """What a witness must keep. The repeats alone would not show the requests' first order."""
+        past = (note for note in self.past.get(name, ()) if note.readable)
+        return list(dict.fromkeys([*past, *notes_of(bars)]))
+
+    def settle(self, dormant: Collection[str] = (), files: bool = True) -> None:
         kept = {dataset: self.owed.pop(dataset) for dataset in dormant if dataset in self.owed}
-        losts = (lost for sources in self.owed.values() for lost in sources.values())
-        notes = (note for lost in losts for note in lost.notes)
-        self.settled = list(dict.fromkeys([*self.settled, *notes]))
-        self.owed, self.witnesses = kept, {}
+        for dataset, sources in self.owed.items():
+            name, lists = name_of(dataset), [lost.notes for lost in sources.values()]
+            if files:
+                notes = heapq.merge(self.past.get(name, ()), *lists, key=lambda note: note.time_us)
+                self.past[name] = list(dict.fromkeys(notes))
+            else:
+                self.unfiled = list(dict.fromkeys(chain(self.unfiled, *lists)))
+        self.owed, self.witnesses, self.dropped = kept, {}, {}
+
+
+def name_of(dataset: str) -> str:
+    """Erasures go by the name in a `drop_key`, since a dataset may come back with another id."""
+    return dataset.partition("/")[0]

@@ -25,6 +25,7 @@ from farspan.jobs.transitions import apply
 from farspan.kernels.dots import REGISTER_BYTES
 from farspan.rows.commands.loads import for_restore
 from farspan.rows.service import RowService
+from farspan.rows.state import FOREVER_US
 from farspan.runtime.order import Order, Progress
 from farspan.sitelog.api import Hardware
 from farspan.sitelog.host import Host
@@ -112,6 +113,23 @@ class SiteServices:
         log = self.host.log
         time_us, time_s = self._started = self._started or (log.applied_time_us, monotonic())
         return max(time_us, log.restoring.state.replaced[1]), time_s
+
+    def back_since_us(self) -> int:
+        """With an open loss: all that the site has taken since it came back is later than this."""
+        history = self.state.history
+        if not (loss := history.open_loss()):
+            return FOREVER_US
+        return max(loss.since_us, min(history.restored_us or loss.found_us, self.started()[0]))
+
+    def check_has_heard(self) -> None:
+        """Before an admin's choice: raise NotReady while one that was lost could outweigh it."""
+        state = self.state
+        self.check_not_in_doubt()
+        if state.history.open_loss() and set(self.peers) <= {
+            *state.unasked,
+            *state.recovery.recovering,
+        }:
+            state.check_caught_up()
 
     async def await_check(self) -> None:
         """Just after a start, give the other sites a moment to show that this one is behind."""

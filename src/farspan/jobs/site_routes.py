@@ -136,6 +136,8 @@ class SiteRoutes:
         missing, askings = list(lost_erasures.missing(site)), site.state.askings
         if missing and not resume.accept_lost_erasures:
             raise Conflict(f"{'; '.join(each.cause for each in missing)}. {missing[0].advice}")
+        if resume.rows == "reloaded":
+            self._check_dropped_loads_are_back()
         if uncopied := self._uncopied():
             raise NotReady(
                 f"site {site.name} is still copying {uncopied} from another site; run this again "
@@ -149,7 +151,21 @@ class SiteRoutes:
             await site.rows.store.table.propose(Revive(dataset, first_day - timedelta(1)))
         await self._note_unwitnessed_exposure()
         dormant = lost_erasures.dormant(site)
-        await site.propose(Settle(settlement, last_changes_us, askings=askings, dormant=dormant))
+        await site.propose(
+            Settle(settlement, last_changes_us, askings=askings, dormant=dormant, files=True)
+        )
+
+    def _check_dropped_loads_are_back(self) -> None:
+        site = self._site
+        for name, loads in site.state.recovery.dropped.items():
+            ledger = site.rows.store.state.ledgers.get(name)
+            saved = {*ledger.committed, *ledger.receipts} if ledger else set()
+            if missing := [load for load in loads if load not in saved]:
+                raise Conflict(
+                    f"site {site.name} has dropped load {', '.join(missing[: lost_erasures.NAMED])}"
+                    f", which it took before it heard that dataset {name} was deleted; send it to "
+                    f"the next dataset {name} under that --id, or pass --accept-loss"
+                )
 
     async def _note_unwitnessed_exposure(self) -> None:
         """If every site has lost its past, the totals must say that they may lack some jobs."""

@@ -28,6 +28,7 @@ class Statements:
         self._site, self._budget = site, site.engine.budget
         self._told: dict[str, object] = {}
         self._budget.spread = self._spread
+        self._budget.check_current = site.check_has_heard
         site.serve(KEEP, self._budget.keep)
         site.host.rpc.serve(SPREAD, self._await_peers)
         site.host.log.while_leader("jobs.statements", self._run)

@@ -10,6 +10,8 @@ from farspan.jobs.site import RETRY_S, SiteServices
 from farspan.rows.api import Dataset
 from farspan.rows.commands import datasets
 
+KEPT_LOADS = 1000  # ids, of those that a recovering site has put into a deleted dataset
+
 
 def _stale_versions(site: SiteServices) -> list[tuple[str, str, int | None]]:
     """The name and id of each deleted model that has versions here, and if some stay, the first."""
@@ -65,8 +67,15 @@ class Tombstones:
     async def _report_unless_agreed(self, dataset: Dataset) -> None:
         """A site that was restored to before its agreement may have taken new rows since."""
         site = self._site
-        known = site.state.closing(dataset) or site.state.history.open_loss()
-        if not known and site.rows.last_change_us(dataset.name):
+        if site.state.history.open_loss():
+            receipts = site.rows.store.state.ledger(dataset.name).receipts.values()
+            back_us = site.back_since_us()
+            taken = (
+                r.load or r.batch_id for r in receipts if r.time_us > back_us and r.op != "erase"
+            )
+            if loads := tuple(dict.fromkeys(taken))[:KEPT_LOADS]:
+                await site.propose(Forfeit(site.name, dataset.name, loads=loads))
+        elif not site.state.closing(dataset) and site.rows.last_change_us(dataset.name):
             await site.propose(Forfeit(site.name, dataset.name))
 
     def _trusted(self) -> list[View]:

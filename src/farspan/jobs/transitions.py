@@ -141,15 +141,17 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             if state.history.note_restore(site, backup_us, entry.time_us):
                 _follow_loss(state, peers, backup_us, forgets, entry)
                 _refuse_after_loss(state, backup_us)
-        case Forfeit(site, deleted, refuses):
+        case Forfeit(site, deleted, refuses, loads):
+            if loads:
+                state.recovery.dropped[deleted] = list(loads)
             state.history.forfeit(site, deleted, entry.time_us)
             if refuses:
                 _refuse_after_loss(state, 0)
-        case Settle(settlement, last_changes_us, unwitnessed, once, askings, dormant):
+        case Settle(settlement, last_changes_us, unwitnessed, once, askings, dormant, files):
             state.check_caught_up()
             if askings not in (None, state.askings):
                 raise NotReady("this site has just learnt more of its past; try again")
-            state.recovery.settle(dormant)
+            state.recovery.settle(dormant, files)
             if unwitnessed and not (once and _is_recorded(state, unwitnessed, last_changes_us)):
                 state.history.losses += (replace(unwitnessed, found_us=entry.time_us),)
             state.history.settle(replace(settlement, time_us=entry.time_us), last_changes_us)

@@ -66,6 +66,8 @@ class Reads:
         """A model's versions, as far as this site remembers their jobs."""
         self.check_latest: Callable[[str], None] = lambda model: None
         """Raises while the site may have forgotten a model's latest version."""
+        self.check_choices: Callable[[], None] = lambda: None
+        """Raises while it may have forgotten a choice that would outweigh a new one."""
         versions = "/v1/models/{model}/versions"
         host.api.route("GET", versions, ("reader", "submitter"), self._list)
         host.api.route("GET", versions + "/{version}", ("reader", "submitter"), self._open)
@@ -235,6 +237,9 @@ class Reads:
         model, rollback = path_name(request, "model"), await read_json(request, Rollback)
         who = caller(request)
         by = f"{who.name}@{who.site}" if rollback.everywhere else None
+        if by:
+            await self._host.log.sync()
+            self.check_choices()
         time_us = 0 if by else self._host.now_us()
         await self._table.propose(RollBack(model, rollback.to, rollback.current, by, True, time_us))
         if by:

@@ -1,0 +1,104 @@
+"""What a restore has made a site forget undoes nothing that the site acknowledges afterwards."""
+
+import asyncio
+
+import pytest
+
+from farspan.client.audit import AuditClient
+from farspan.errors import Conflict, NotReady
+from tests.backup.staged import backups, resume, wipe
+from tests.jobs.stage import on_stage
+from tests.jobs.test_lost_erasures import remembered
+from tests.jobs.test_pasts import clean_up, commit_and_close, declare
+from tests.support.site import eventually
+
+
+async def restore_alone(stage, store):
+    await asyncio.gather(*map(stage.stop, "ac"))
+    await stage.lose("b")
+    await backups(stage, "b").restore(store)
+
+
+async def delete_everywhere(stage):
+    await clean_up(stage, "a")
+    await eventually(lambda: not any(stage.services(s).rows.has_dataset("d") for s in "bc"))
+
+
+@on_stage()
+async def test_a_load_that_was_replayed_into_a_deleted_dataset_is_asked_for(stage, store):
+    await backups(stage, "b").back_up(store)
+    await delete_everywhere(stage)
+    await declare(stage, "a")
+    await stage.put("b", "new")
+    new_id = stage.services("b").rows.dataset("d").id
+    await restore_alone(stage, store)
+    await stage.put("b", "new", replay=True)
+    await asyncio.gather(*map(stage.start, "ac"))
+    await eventually(lambda: [d.id for d in stage.services("b").rows.datasets()] == [new_id], 60)
+    with pytest.raises(Conflict, match="has dropped load new, which it took before"):
+        await resume(stage, "b")
+    await stage.put("b", "new", replay=True)
+    await resume(stage, "b")
+    assert (await stage.commit("j")).solution.rows == 1
+
+
+@pytest.mark.parametrize("order", ["acb", "bacb"])
+@on_stage()
+async def test_a_deleted_dataset_s_erasures_are_told_to_sites_that_have_lost_them(stage, order):
+    await stage.rows["b"].erase("d", ["u"], batch_id="request")
+    await delete_everywhere(stage)
+    for site in order:
+        await eventually(lambda: all(remembered(stage, at) for at in "ac"), 60)
+        await stage.lose(site)
+        await eventually(lambda: stage.table(site).history.open_loss())  # noqa: B023
+        await resume(stage, site)
+    await declare(stage, "a")
+    await eventually(lambda: stage.table("b").history.open_loss())
+    with pytest.raises(Conflict, match="erasure request"):
+        await resume(stage, "b")
+
+
+@on_stage()
+async def test_a_rollback_waits_for_the_choices_that_the_site_has_forgotten(stage, store):
+    for job in "j1", "j2":
+        await commit_and_close(stage, job)
+    await backups(stage, "b").back_up(store)
+    await commit_and_close(stage, "j3")
+    await stage.versions["b"].roll_back("m", 2)
+    await restore_alone(stage, store)
+    with pytest.raises(NotReady):
+        await stage.versions["b"].roll_back("m", 1)
+    with pytest.raises(NotReady):
+        await stage.operator["b"].renew_exposure("d")
+    await asyncio.gather(*map(stage.start, "ac"))
+    await resume(stage, "b")
+    await stage.versions["b"].roll_back("m", 1)
+    await eventually(lambda: stage.latest() == [1, 1, 1])
+
+
+@on_stage()
+async def test_an_older_backup_gets_the_later_audit_lines_and_leaves_the_tap_off(stage, store):
+    audit = AuditClient(stage.cluster["b"].connect())
+
+    def lines():
+        return asyncio.to_thread(lambda: len(list(audit.crossings(job="j"))))
+
+    await asyncio.to_thread(audit.tap, True)
+    older = (await backups(stage, "b").back_up(store)).backup
+    await commit_and_close(stage, "j")
+    before = await lines()
+    await backups(stage, "b").back_up(store)
+    await wipe(stage, "b")
+    await backups(stage, "b").restore(store, backup=older.name)
+    assert await lines() >= before > 0
+    assert not stage.services("b").border._table.state.tap
+
+
+@on_stage()
+async def test_a_restore_lists_no_load_of_a_dataset_that_was_deleted_since(stage, store):
+    await backups(stage, "b").back_up(store)
+    await delete_everywhere(stage)
+    await stage.lose("b")
+    await eventually(lambda: stage.table("b").membership.heard)
+    report = await backups(stage, "b").restore(store)
+    assert not report.datasets and "dataset d was deleted after the backup" in report.notes[0]
