@@ -3,8 +3,9 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
-from farspan.errors import Conflict, NotReady
+from farspan.errors import Conflict, NotReady, Refused
 from farspan.jobs import repair, site_routes
 from farspan.jobs.api import Resume
 from tests.backup.staged import backups, resume, wipe
@@ -199,3 +200,30 @@ async def test_a_site_that_met_the_others_while_all_were_empty_finds_its_loss(st
     for site in "ab":
         await backups(stage, site).restore(store)
     assert (await eventually(lambda: stage.table("c").history.open_loss())).since_us == 0
+
+
+@on_stage(keep_versions=1, version_lease_s=0)
+async def test_a_chosen_version_that_is_lost_with_its_site_holds_up_no_job(stage, monkeypatch):
+    layout = stage.cluster.layout
+
+    def keeping_more(site, node):
+        return replace(type(layout).config(layout, site, node), keep_versions=3)
+
+    await stage.stop("b")
+    monkeypatch.setattr(layout, "config", keeping_more)
+    await stage.start("b")
+    for job in "j1", "j2":
+        await commit_and_close(stage, job)
+    await eventually(lambda: not stage.manifest("a") and not stage.manifest("c"))
+    opened = hold_copies(monkeypatch)
+    await stage.versions["b"].roll_back("m")
+    await eventually(lambda: stage.services("a").versions.awaited())
+    await wipe(stage, "b")
+    opened.set()
+    await stage.put("b", "first", replay=True)
+    await resume(stage, "b")
+    await stage.submit("j3", deadline_s=30)
+    try:
+        await stage.wait("j3")
+    except Refused as refusal:
+        assert "no site has it" in str(refusal)
