@@ -6,7 +6,7 @@
 
 **Cause.** Only a dataset without a window refused that.
 
-**Fix.** Both do. A correction may still empty the day.
+**Fix.** Both do. A correction without any lines may still empty its days.
 
 **Test.** `tests/inputs/test_corrections.py`.
 

@@ -8,9 +8,11 @@ import pytest
 
 from farspan.client.loading import ingest
 from farspan.errors import Conflict
+from farspan.rows.api import RowNumbers
 from farspan.rows.batch import Batch
 from farspan.rows.writing.collisions import Collisions
 from tests.inputs.site import LINES, ago
+from tests.rows.support import request_for
 
 BO, LIVE = ("bo", "a", 1), ("bo", "b", 1)
 either_op = pytest.mark.parametrize("op", ["replace", "add"])
@@ -137,3 +139,17 @@ def test_a_returning_user_s_batch_stops_no_export_that_leaves_the_user_out(site)
     put(site)
     assert site.load([*LINES, BO], as_of=ago(1)).erased_rows == 1
     site.check([*LINES, LIVE])
+
+
+def test_a_retried_commit_does_not_take_its_own_rows_for_others(site, monkeypatch):
+    async def after_the_first_request(*arguments):
+        monkeypatch.setattr(Collisions, "_protected", search)
+        await site.service.commit("d", load.id, load.ticket)
+        return await search(*arguments)
+
+    site.declare()
+    batch, search = Batch(["0"], [0, 1], [0], [1]), Collisions._protected
+    load = site.client.begin_load("d", request_for(batch, numbered=RowNumbers(rows=1)))
+    site.client.stage_batch("d", load, 0, batch)
+    monkeypatch.setattr(Collisions, "_protected", after_the_first_request)
+    assert site.call(site.service.commit("d", load.id, load.ticket)).committed

@@ -356,3 +356,13 @@ def test_a_full_temporary_folder_is_named(site, monkeypatch):
     monkeypatch.setattr("tempfile.TemporaryFile", partial(open, "/dev/full", "w+b"))
     with pytest.raises(Unavailable, match="No space left on device; set TMPDIR"):
         load(site, history(LINES))
+
+
+def test_a_full_history_loses_a_day_only_to_a_full_correction(site):
+    site.declare(TODAY)
+    lines, night = history([("u", "a", 1, ago(1)), ("u", "b", 1, TODAY)]), {"load_id": "h"}
+    load(site, lines, full=True, **night)
+    with pytest.raises(Conflict, match="correct it with --full"):
+        load(site, lines[:1], correct=True, **night)
+    load(site, lines[:1], correct=True, full=True, **night)
+    site.check([("u", "a", 1)])

@@ -30,11 +30,13 @@ from farspan.sitelog.machine import COMPACT_RECORDS
 from farspan.specs import ModelSpec, Weighting
 from tests.stored.survey import (
     DATASET,
+    DATED,
     HISTORY,
     LINES,
     LOADED,
     SITES,
     WINDOWED,
+    add_to_shared_day,
     load_history,
     survey,
 )
@@ -133,6 +135,15 @@ def leave_a_history_open(client):
         load_history(client, today, 2, on_progress=die)
 
 
+def date_and_share_rows(client):
+    """Leave a batch's date, and a corrected addition in a day that it shares."""
+    today, ann = datetime.now(UTC).date(), Batch(["ann"], [0, 1], [0], [1], "add")
+    client.rows.create_dataset(DATED, columns=1)
+    client.rows.put(DATED, "live", ann, as_of=today)
+    for name, value in ("first", 1), ("second", 1), ("first", 2):
+        add_to_shared_day(client, today, name, value)
+
+
 def live(federation):
     """Play the history, and return what a later release must find."""
     history, (east, west) = History(federation), SITES
@@ -169,6 +180,7 @@ def live(federation):
     load_and_erase(home)
     window = slide_a_window(federation, history)
     leave_a_history_open(home)
+    date_and_share_rows(home)
     OperatorClient(home.connection).revoke(Revoke(east, "abc123", "lost"))
 
     # One site's log keeps every command, and the other's becomes a checkpoint of every table.

@@ -13,6 +13,7 @@ DATASET = "plays"
 WINDOWED = "recent"  # a dataset and its model, which the first release lacks
 LOADED = "loaded"  # a dataset that `ingest` filled, from 0.2.0 on
 LINES = {"user": ["ann", "bo", "bo"], "item": ["a", "a", "late"], "value": [1, 2, 3]}
+DATED = "dated"
 HISTORY = "history"  # a dataset, its load and its label, from 0.8.0 on
 
 
@@ -22,6 +23,11 @@ def load_history(client, today, value, **options):
     lines = pa.table({"user": ["ann", "bo"], "item": [0, 0], "value": [value] * 2, "at": days})
     night = {"load_id": HISTORY, "seal": HISTORY, "correct": True}
     return client.ingest(HISTORY, lines, day_column="at", **night, **options)
+
+
+def add_to_shared_day(client, today, name, value):
+    lines, day = pa.table({"user": ["ann"], "item": [0], "value": [value]}), today - timedelta(2)
+    return client.ingest(HISTORY, lines, op="add", day=day, load_id=name, correct=True)
 
 
 def survey(federation, batch_ids, jobs):

@@ -24,11 +24,13 @@ from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
 from tests.stored.survey import (
     DATASET,
+    DATED,
     HISTORY,
     LINES,
     LOADED,
     SITES,
     WINDOWED,
+    add_to_shared_day,
     load_history,
     survey,
 )
@@ -138,6 +140,12 @@ def test_a_private_window_goes_on_the_next_night(archive, tmp_path):
             assert not owner.rows.sealed(HISTORY, HISTORY)
             history = load_history(owner, date.fromisoformat(window["today"]), 2)
             assert [day.corrected for day in history.loads] == [True] * 2 and not history.seal_held
+        if DATED in {dataset.name for dataset in owner.rows.datasets()}:
+            assert add_to_shared_day(
+                owner, date.fromisoformat(window["today"]), "second", 3
+            ).corrected
+            with pytest.raises(Conflict, match="would replace newer rows"):
+                owner.rows.put(DATED, "late", Batch(["ann"], [0, 0], [], []), as_of="2020-01-01")
     days = window["days"][2:]
     unbounded = "040411f", "0.2.0", "0.3.0", "0.4.0", "23cf76c"  # their versions have no row bound
     trusted = archive.name.removesuffix(".tar.xz") not in unbounded

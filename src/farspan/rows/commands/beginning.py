@@ -97,10 +97,11 @@ class _Begin(Change):
             if self.strict_ids and overtaken and running:  # whose other lines would win unnoticed
                 raise _overtaken(request)
             return earlier if self.trial else self._rerun(state, entry, earlier, running, overtaken)
+        has_lines = any(each.load.content != NO_LINES for each in wanted)
         for each in new:
             if before := answers.get(each.load.id) or _lacked_day(ledger, earlier, request):
                 corrections.check_declared(ledger, before, each.load, request.correct)
-                if self.strict_ids:
+                if self.strict_ids and has_lines and not request.full:
                     corrections.check_stays_full(ledger, before, each.load)
                 each.load = replace(each.load, corrects=True)
                 each.corrects_us = before.time_us if each.load.history else 0

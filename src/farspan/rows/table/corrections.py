@@ -4,7 +4,7 @@ from datetime import date, timedelta
 from itertools import takewhile
 
 from farspan.errors import Conflict
-from farspan.rows.api import NO_LINES, Load, id_of_day
+from farspan.rows.api import Load, id_of_day
 from farspan.rows.state import Ledger, OpenLoad, Retirement
 
 KEPT_APART = 8  # additions to a day; each costs a record for every user that it has
@@ -55,9 +55,8 @@ def check_declared(ledger: Ledger, before: Load, load: Load, correct: bool) -> N
 
 
 def check_stays_full(ledger: Ledger, before: Load, load: Load) -> None:
-    """No correction brings back what a full load has dropped. One may still empty its day."""
-    empties_day = load.day and load.content == NO_LINES
-    if before.id == load.id and before.full and not (load.full or empties_day):
+    """No correction brings back what a full load has dropped."""
+    if before.id == load.id and before.full and not load.full:
         raise Conflict(
             f"load {load.name} of dataset {ledger.dataset.name} was a full one, and has dropped "
             "all earlier rows; correct it with --full and every row that should be there"

@@ -11,7 +11,7 @@ import numpy as np
 
 from farspan.errors import Unavailable
 from farspan.rows.api import LoadRequest
-from farspan.rows.commands.loads import RefuseCorrection
+from farspan.rows.commands.loads import RefuseCorrection, find
 from farspan.rows.reading.shards import Shards, split, stored_bytes
 from farspan.rows.segments import segment
 from farspan.rows.segments.records import SLOTS, STAMP, Offsets, longs
@@ -73,6 +73,14 @@ class Collisions:
                 raise guard.refusal
         return seen_us
 
+    async def check_batch(self, dataset: str, running: OpenLoad, keys: Texts) -> int:
+        """`check_keys` for a load's batch."""
+        seen_us = (ledger := self._store.state.ledger(dataset)).clock_us
+        for guard in guards.of_load(ledger, running):
+            if await self._collide(dataset, running.load.day, keys, guard):
+                self._refuse(dataset, running, guard)
+        return seen_us
+
     async def check_staged(self, dataset: str, running: OpenLoad) -> int:
         """Like `check_keys`, for what was saved since the load's batches were checked."""
         state, day = self._store.state, running.load.day
@@ -90,11 +98,17 @@ class Collisions:
                 for file, part in index.overlapping(staged, *slots).items():
                     try:
                         if await has_any(self._shards, hashes, file, part):
-                            raise guard.refusal
+                            self._refuse(dataset, running, guard)
                     except Unavailable:
                         if file in self._store.state.files:  # else the commit asks for it again
                             raise
         return seen_us
+
+    def _refuse(self, dataset: str, running: OpenLoad, guard: Guard) -> None:
+        """Unless another request has committed the load, whose own rows were then found."""
+        ledger, load = self._store.state.ledger(dataset), running.load
+        if isinstance(find(ledger, load.id, load.ticket), OpenLoad):
+            raise guard.refusal
 
     async def _collide(self, dataset: str, day: date | None, keys: Texts, guard: Guard) -> bool:
         if not len(hashes := await self._io(_hashes, keys, guard)):

@@ -19,7 +19,7 @@ from farspan.rows.reading.shards import Shards
 from farspan.rows.segments import segment
 from farspan.rows.state import OpenLoad
 from farspan.rows.storage.store import Store
-from farspan.rows.table import guards, losses
+from farspan.rows.table import losses
 from farspan.rows.timing import Timing
 from farspan.rows.writing.collisions import Collisions
 from farspan.rows.writing.erasing import Erasing
@@ -94,9 +94,7 @@ class Loads:
         for _ in range(ATTEMPTS):
             bars = list(self._store.state.ledger(dataset).bars)
             if (kept := await sifter.kept(bars)) is not stored:
-                guarded = guards.of_load(self._store.state.ledger(dataset), found)
-                keys = kept.batch.keys
-                checked_us = await self._collisions.check_keys(dataset, load.day, keys, guarded)
+                checked_us = await self._collisions.check_batch(dataset, found, kept.batch.keys)
                 saved, stored = await self._intake.save(kept, buckets), kept
             stage = StageBatch(
                 dataset, load_id, ticket, number, saved, len(bars), new_at_us, checked_us
