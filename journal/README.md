@@ -229,6 +229,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A large k passed the memory budget, and the plan did not know](bug-large-k-memory.md)
 - [An old client's many picks passed the memory budget](bug-old-clients-picks.md)
 - [Two signals for bots failed on unusual versions](bug-signals-of-unusual-versions.md)
+- [A later export was refused if the earlier one committed just then](bug-later-matrix-refused-in-a-race.md)
 
 </details>
 

@@ -1,10 +1,14 @@
 """A matrix replaces rows that have its row numbers only if the caller says so."""
 
+import asyncio
+import itertools
+
 import numpy as np
 import pytest
 
 from farspan.client.loading import ingest
 from farspan.errors import Conflict
+from farspan.rows.writing.collisions import Collisions
 from tests.inputs.site import TODAY, YESTERDAY, with_and_without_days
 
 
@@ -87,3 +91,19 @@ def test_a_correction_that_forgets_its_prefix_is_no_later_export_of_other_users(
     with pytest.raises(Conflict, match="--same-users"):
         load(site, 3, 3, load_id="south", correct=True, as_of=TODAY)
     site.check(lines(4, 1) + lines(3, 2, "south-"))
+
+
+@pytest.mark.parametrize("search", [1, 2], ids=["of the request", "of a batch"])
+def test_an_earlier_export_may_commit_during_a_later_one_s_search(site, monkeypatch, search):
+    collide, searches = Collisions._collide, itertools.count(1)
+
+    async def overtaken(*arguments):
+        if next(searches) == search:
+            await asyncio.to_thread(load, site, 3, 1, as_of=YESTERDAY)
+        return await collide(*arguments)
+
+    site.declare()
+    monkeypatch.setattr(Collisions, "_collide", overtaken)
+    load(site, 3, 2, as_of=TODAY)
+    assert len(site.client.loads("d")) == 2
+    site.check(lines(3, 2))

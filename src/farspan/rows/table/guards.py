@@ -60,7 +60,13 @@ def of_matrix(
         number = key.removeprefix(numbered.prefix)
         return not number.isdecimal() or int(number) >= known
 
-    return [Guard(keys_collide(ledger.dataset.name), has_key=is_unknown if known else None)]
+    def periods() -> list[Period]:
+        """A matrix that it follows may have committed while the records were read."""
+        nonlocal known
+        known = _known_rows(ledger, matrix, numbered)
+        return [(0, FOREVER_US)] if known < numbered.rows else []
+
+    return [Guard(keys_collide(ledger.dataset.name), periods, has_key=is_unknown)]
 
 
 def may_replace(matrix: Load | LoadRequest, numbered: RowNumbers, last: Load | None) -> bool:
