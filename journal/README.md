@@ -373,6 +373,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A recovering site guessed whether an erasure was a repeat](bug-repeat-or-new-erasure.md)
 - [Two ways in which a restore hid exposure](bug-unwitnessed-exposure.md)
 - [What a restored site had forgotten undid what it did next](bug-the-forgotten-past-returns.md)
+- [What no recovery can do](limits-of-recovery.md)
 
 </details>
 

@@ -29,5 +29,6 @@ Likewise, a key's only erasure counts as older than a readmission without a note
 **Cost.** A replay that uses other ids, or sends one list twice without any, stops at the readmission with a question.
 
 **A related bug.** In a dataset that was declared again, a repeated erasure counted anew, but the repeated readmission found its old id and did nothing. It now counts anew too, if an erasure before it did.
+Our first fix let it undo a newer erasure, as an independent test of that fix showed. Every erasure since its original now overrules it. That test also found that the drawn ids of `ingest --op erase` were taken for given ones.
 
 **Tests.** `tests/jobs/test_doubtful_erasures.py`, and `test_no_id_and_no_retry_changes_the_outcome` in `tests/jobs/test_erasure_order.py`.

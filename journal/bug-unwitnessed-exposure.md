@@ -1,6 +1,6 @@
-# Two ways in which a restore hid exposure
+# Three ways in which a restore hid exposure
 
-**Found by** earlier reviews of the ledger. The tests are the last two of `tests/exposure/test_refunds.py`.
+**Found by** earlier reviews of the ledger, and the last by the seeded campaign. The tests of the first two are the last two of `tests/exposure/test_refunds.py`.
 
 ## A jump of the clocks refunded one message
 
@@ -22,3 +22,12 @@ The amount itself cannot be recovered:
 | Write each payment to the backup store first. | Nodes keep no credentials for it, and jobs would stop whenever it is away. It is a site by another name. |
 
 A backup of any one site just after the night's job closes the gap.
+
+## A wiped site disclaimed all that it had spent
+
+`python -m tests.campaign.restores --steps 8 --seed 21 --policy private` showed it. All sites were empty, and the others were then restored. An added site caught up with them just before it found its loss.
+It took all jobs for ones from before it had joined, stated so, and was given that statement back a moment later.
+
+A statement now says when its history began. A site refuses one that is younger than the marks that it remembers. In case it remembers none, the wiped site also ignores it, and then pays for the jobs before its joining too.
+
+**Test.** `tests/backup/test_forgotten.py::test_a_wiped_site_that_takes_itself_for_new_gets_nothing_back`.

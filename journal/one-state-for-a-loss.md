@@ -35,6 +35,8 @@ For the cases that this leaves, a site that has ever had a loss asks again whene
 
 ## What cannot be fixed
 
+[Another entry](limits-of-recovery.md) has the evidence that we looked for.
+
 - An erasure, a load or exposure of which no surviving disk and no backup has any trace: the site's last second, its time cut off, or all sites going back together. The state after the restore is bit for bit that of a site which never had it.
   Acknowledging erasures only once another site has the note would close the first two, but a cut-off site could then erase nobody.
 - Nothing in an erasure without its old id shows whether it is a repeat, so [the site asks](bug-repeat-or-new-erasure.md).

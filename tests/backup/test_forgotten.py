@@ -6,10 +6,15 @@ import pytest
 
 from farspan.client.audit import AuditClient
 from farspan.errors import Conflict, NotReady
+from farspan.jobs.commands import CheckMark
+from farspan.jobs.site import SiteServices
+from farspan.jobs.statements import Statements
 from tests.backup.staged import backups, resume, wipe
+from tests.backup.test_joining import add_c, found_without_c
+from tests.backup.test_recovery import lose_all
 from tests.jobs.stage import on_stage
 from tests.jobs.test_lost_erasures import remembered
-from tests.jobs.test_pasts import clean_up, commit_and_close, declare
+from tests.jobs.test_pasts import clean_up, commit_and_close, declare, run
 from tests.support.site import eventually
 
 
@@ -102,3 +107,51 @@ async def test_a_restore_lists_no_load_of_a_dataset_that_was_deleted_since(stage
     await eventually(lambda: stage.table("b").membership.heard)
     report = await backups(stage, "b").restore(store)
     assert not report.datasets and "dataset d was deleted after the backup" in report.notes[0]
+
+
+@pytest.fixture(params=["wary", "credulous"])
+def statements(request, monkeypatch):
+    """Those that site c sends. A credulous site stands for one that has forgotten c's marks."""
+    sent, keep = [], Statements._keep
+
+    async def noted(self, peer, statements):
+        try:
+            wary = request.param == "wary"
+            await (keep(self, peer, statements) if wary else self._budget.keep(peer, statements))
+        finally:
+            sent.extend(statements.values() if peer == "c" else ())
+
+    monkeypatch.setattr(Statements, "_keep", noted)
+    return sent, request.param
+
+
+@on_stage()
+async def test_a_wiped_site_that_takes_itself_for_new_gets_nothing_back(
+    stage, store, monkeypatch, statements
+):
+    sent, witnesses = statements
+    stage.script.pays = True
+    await found_without_c(stage, monkeypatch)
+    await run(stage, "j1", "a")
+    await add_c(stage, monkeypatch)
+    await commit_and_close(stage, "j2")
+    spent, opened, propose = stage.spent("c"), asyncio.Event(), SiteServices.propose
+
+    async def slow_to_find_its_loss(site, command):
+        if site.name == "c" and isinstance(command, CheckMark):
+            known = site.state.history.told_to(command.peer).explains(command.remembered.mark)
+            await (asyncio.sleep(0) if known else opened.wait())
+        await propose(site, command)
+
+    for site in "ab":
+        await backups(stage, site).back_up(store)
+    await lose_all(stage)
+    sent.clear()
+    monkeypatch.setattr(SiteServices, "propose", slow_to_find_its_loss)
+    for site in "ab":
+        await backups(stage, site).restore(store)
+    await eventually(lambda: sent, 60)
+    opened.set()
+    await eventually(lambda: stage.table("c").history.open_loss() and not stage.table("c").unasked)
+    assert stage.spent("c") >= spent - 1e-9 > 0
+    assert witnesses == "credulous" or stage.spent("c") == pytest.approx(spent)

@@ -83,13 +83,25 @@ async def test_a_readmission_that_nobody_noted_overrules_no_newer_erasure(stage,
     assert await is_erased(stage) == erased_again
 
 
+@pytest.mark.parametrize("ids", [["old"], ["new", "old"], ["old", "new"]], ids=str)
 @on_stage()
-async def test_a_deleted_dataset_s_steps_may_be_repeated_in_the_next(stage):
+async def test_a_deleted_dataset_s_steps_may_be_repeated_in_the_next(stage, ids):
     await stage.rows["b"].erase("d", ["u"], batch_id="old")
     await readmit(stage)
     await clean_up(stage, "a")
     await stage.rows["a"].create_dataset("d", columns=COLUMNS)
     await stage.jobs["a"].wait_dataset_declared("d")
-    await stage.rows["b"].erase("d", ["u"], batch_id="old")
-    assert await readmit(stage) == await readmit(stage)
-    assert not await is_erased(stage)
+    for each in ids:
+        await stage.rows["b"].erase("d", ["u"], batch_id=each)
+    assert (await readmit(stage)).time_us == (await readmit(stage)).time_us
+    assert await is_erased(stage) == ("new" in ids)
+
+
+@on_stage()
+async def test_an_erasure_from_a_file_may_be_repeated_without_an_id(stage):
+    await lose_an_erasure_and_its_readmission(stage, f"erase-{1:016}:0")
+    with pytest.raises(Conflict, match=f"--id erase-{1:016} if it came from `ingest`"):
+        await resume(stage)
+    await stage.rows["b"].erase("d", ["u"], batch_id=f"load-{2:016}:0")
+    assert (await readmit(stage)).found == 1
+    await resume(stage)

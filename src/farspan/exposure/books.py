@@ -77,6 +77,7 @@ class Statement(Struct, frozen=True):
     nights: float
     shared: bool
     renewal: Renewal | None
+    began_us: int = 0  # the site's history, which a wipe begins anew; 0 if that is not known
 
     def follows(self, other: "Statement") -> bool:
         """A restored site may send an old one again."""

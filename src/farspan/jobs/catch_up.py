@@ -126,6 +126,9 @@ class CatchingUp:
         if site.state.history.losses:
             await self._erasures.recall(peer, standing.recovering)
         witnessed = await site.border.call(peer, EXPOSURE, None)
+        for name, seen in witnessed.items():
+            if seen.statement and site.state.history.disowns(seen.statement.began_us):
+                witnessed[name] = replace(seen, statement=None)
         await site.engine.budget.recover(witnessed, bool(site.state.history.open_loss()))
         jobs = (site.state.open | site.state.closed).items()
         known = {name for name, job in jobs if not self._may_have_committed(job)}

@@ -24,7 +24,7 @@ from farspan.rows.writing.readmitting import Order, Rival
 NOTE_BYTES = 128  # every note is padded to this
 SEALED_BYTES = NOTE_BYTES + 16
 _DIGEST_LENGTH, _ID_LENGTH = 24, 48
-_DRAWN_ID = re.compile(r"erase-[0-9a-f]{16}")  # as a client gives an erasure without --id
+_DRAWN_ID = re.compile(r"(erase|load)-[0-9a-f]{16}(:[0-9]+)?")  # of an erasure without --id
 
 
 class Note(Struct, frozen=True, array_like=True, omit_defaults=True):

@@ -74,6 +74,18 @@ class History(Struct):
         unsettled = [x for x in self.losses if not x.settlement and x.dataset in ("", dataset)]
         return min(unsettled, key=lambda loss: loss.since_us, default=None)
 
+    @property
+    def began_us(self) -> int:
+        """When it first offered a mark to another site, or 0 if that is not known."""
+        return min((told.first_us for told in self.told.values()), default=0)
+
+    def disowns(self, began_us: int) -> bool:
+        """Whether a history that began then may be this site's, before it knew of its wipe."""
+        if not (began_us and (loss := self.open_loss())):
+            return False
+        wiped = not loss.since_us and loss.witness != loss.site
+        return began_us > self.began_us or (wiped and began_us == self.began_us)
+
     def is_lost_with(self, peers: list[str]) -> bool:
         """Whether this site and all of these have gone back in time, and none has resumed."""
         sites = [self.losses, *(self.heard_from(peer).losses for peer in peers)]

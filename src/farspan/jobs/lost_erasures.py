@@ -148,6 +148,9 @@ def _listed(notes: dict[Note, str]) -> str:
         kind, day = ("readmission", f" from {note.from_day}") if note.from_day else ("erasure", "")
         keys = f"{note.keys} key{'s' * (note.keys != 1)}"
         unless = f", unless {notes[note]} was its repeat" if notes[note] else ""
+        name, _, batch = note.id.rpartition(":")
+        if name and batch.isdecimal() and not note.from_day:
+            day = f" (--id {name} if it came from `ingest`)"
         return f"{kind} {note.id} of {keys}{day}, made at {iso_time(note.time_us)}{unless}"
 
     more = [f"and {len(notes) - NAMED} more"] * (len(notes) > NAMED)

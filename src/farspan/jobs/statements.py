@@ -8,6 +8,8 @@ import asyncio
 import logging
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from farspan.concurrency import Backoff, together
 from farspan.errors import FarspanError, Unavailable
 from farspan.exposure.books import Statement
@@ -29,7 +31,7 @@ class Statements:
         self._told: dict[str, object] = {}
         self._budget.spread = self._spread
         self._budget.check_current = site.check_has_heard
-        site.serve(KEEP, self._budget.keep)
+        site.serve(KEEP, self._keep)
         site.host.rpc.serve(SPREAD, self._await_peers)
         site.host.log.while_leader("jobs.statements", self._run)
 
@@ -37,6 +39,13 @@ class Statements:
         self._told.clear()
         await together(map(self._keep_telling, self._site.host.config.peers))
         await asyncio.Event().wait()  # at a site without peers
+
+    async def _keep(self, peer: str, statements: dict[str, Statement]) -> None:
+        """A wiped site that takes itself for new would disclaim all the jobs that it forgot."""
+        mark_us = self._site.state.history.heard_from(peer).mark.time_us
+        if any(0 < mark_us < each.began_us for each in statements.values()):
+            raise Unavailable(f"site {peer} has yet to account for its past")
+        await self._budget.keep(peer, statements)
 
     def _news(self, peer: str) -> object:
         """What a site has yet to be told, if anything. A setback may have lost what it kept."""
@@ -55,6 +64,8 @@ class Statements:
         while True:
             await site.host.log.until(lambda: self._news(peer))
             news, statements = self._news(peer), self._budget.statements(self._is_sure())
+            began_us = site.state.history.began_us
+            statements = {name: replace(own, began_us=began_us) for name, own in statements.items()}
             try:
                 await site.border.call(peer, KEEP, statements, backoff=backoff)
             except FarspanError as error:

@@ -40,6 +40,13 @@ def barred(marks: Marks, bars: Sequence[Bar], day: date | None) -> NDArray[np.bo
     return np.asarray(np.array([False, *keeps_out])[last][places])
 
 
+def sent_anew(bars: Sequence[Bar], deleted_us: int) -> set[str]:
+    """The ids of a deleted dataset's erasures that the next one of its name has taken again."""
+    erasures = [bar for bar in bars if not bar.from_day]
+    old = {bar.id for bar in erasures if bar.time_us <= deleted_us}
+    return old.intersection(bar.id for bar in erasures if bar.time_us > deleted_us)
+
+
 def digest_of(marks: Marks, from_day: date | None) -> str:
     """Of an erasure or a readmission, given its distinct marks in ascending order."""
     return hashlib.sha256(f"{from_day}:".encode() + packed(marks)).hexdigest()[:32]

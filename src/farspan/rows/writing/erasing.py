@@ -111,7 +111,10 @@ class Erasing:
     def _sure_bars(self, dataset: str) -> list[Bar]:
         """None while an upgrade or a replay may yet readmit some of the keys that they bar."""
         ledger = (state := self._store.state).ledger(dataset)
-        return [] if ledger.erased or state.replaying or self.may_be_behind() else list(ledger.bars)
+        replay = state.replaying or erasures.sent_anew(
+            ledger.bars, state.deletion(dataset).clock_us
+        )
+        return [] if ledger.erased or replay or self.may_be_behind() else list(ledger.bars)
 
     async def _count_rows(self, dataset: str, hashes: Hashes) -> int | None:
         """How many of these keys have rows now. None if that cannot be told in time."""

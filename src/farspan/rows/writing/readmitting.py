@@ -14,7 +14,7 @@ from farspan.rows.batch import Batch
 from farspan.rows.commands.erasing import Keys, Readmit
 from farspan.rows.state import Bar
 from farspan.rows.storage.store import Store
-from farspan.rows.table.erasures import Marks, barred, packed, unpacked
+from farspan.rows.table.erasures import Marks, barred, packed, sent_anew, unpacked
 from farspan.rows.writing.erasing import hashes_of, keys_of
 from farspan.rows.writing.intake import ATTEMPTS, crowded
 
@@ -54,11 +54,12 @@ class Readmitting:
         hashes = await io(hashes_of, batch)
         for _ in range(ATTEMPTS):
             bars = list(store.state.ledger(dataset.name).bars)
-            own_id = _id_among(bars, readmission_id, store.state.deletion(dataset.name).clock_us)
+            own_id, later = _anew(bars, readmission_id, store.state.deletion(dataset.name).clock_us)
             keys = await io(keys_of, hashes, bars, from_day)
             readmit = Readmit(dataset.name, dataset.generation, own_id, from_day, keys, len(bars))
             if not any(bar.from_day and bar.id == own_id for bar in bars):
                 order = await self.order_of(dataset.name, own_id, keys.digest, bars)
+                order = order._replace(rivals=order.rivals + later)
                 keys, overruling, repeats = await io(placed, own_id, keys, bars, order, placing)
                 readmit = replace(readmit, keys=keys, overruling=overruling, repeats=repeats)
             done: Readmission | None = await store.table.propose(readmit, Readmission | None)
@@ -67,14 +68,19 @@ class Readmitting:
         raise crowded(dataset.name)
 
 
-def _id_among(bars: list[Bar], readmission_id: str, deleted_us: int) -> str:
-    """A deleted dataset's erasures count anew if they are sent again. So do its later steps."""
+def _anew(bars: list[Bar], readmission_id: str, deleted_us: int) -> tuple[str, list[Rival]]:
+    """A deleted dataset's erasure counts anew if it is sent again, and then so must a readmission.
+
+    Returns its id among the bars, and the erasures that have followed its original.
+    """
     first = next((bar for bar in bars if bar.from_day and bar.id == readmission_id), None)
-    if not first or first.time_us > deleted_us:
-        return readmission_id
-    earlier = {bar.id for bar in bars if bar.time_us < first.time_us}
-    again = any(bar.time_us > deleted_us and bar.id in earlier for bar in bars)
-    return f"{readmission_id}@{deleted_us:x}" if again else readmission_id
+    if first and first.time_us <= deleted_us:
+        earlier = {bar.id for bar in bars if bar.time_us < first.time_us and not bar.from_day}
+        if earlier & sent_anew(bars, deleted_us):
+            older = {(bar.id, bar.digest) for bar in bars if bar.time_us < first.time_us}
+            later = (b for b in bars if not b.from_day and (b.id, b.digest) not in older)
+            return f"{readmission_id}@{deleted_us:x}", [Rival(bar, "newer") for bar in later]
+    return readmission_id, []
 
 
 def placed(

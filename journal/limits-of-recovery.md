@@ -1,0 +1,43 @@
+# What no recovery can do
+
+Each limit here has the same proof. Two histories leave the deciding node with the same bits, and the promises demand different answers. We looked for evidence that would tell them apart.
+
+## All sites go back to snapshots of whole machines, and nobody says so
+
+Every disk is then just as after a power cut at the snapshot's time. Refusing jobs after every power cut would break the promise that jobs resume by themselves.
+
+| evidence | why not |
+| --- | --- |
+| A gap in the wall clocks | A long power cut has it too. |
+| The hypervisor's generation id | It is absent on bare machines and in containers. |
+| A later backup in the store | Nodes learn of the store only when a command names it, and there need be no later backup. |
+| The loaders' receipts | A loader keeps no state, and the next one may start after the job. |
+
+`site restore --in-place` is the evidence. `tests/known/test_sites.py` shows the case.
+
+## A restore forgets the site's last second, and its time cut off
+
+A load or erasure of that time was only ever on the lost disks. To have a trace elsewhere, the site would have to wait for another before it acknowledges.
+For a site that is cut off, that means erasing nobody. Waiting only while the link seems up narrows the second, but closes nothing, since a link can fail at any time.
+A declared restore does stop all jobs, and the operator's records have the rest. Erasures of 0.4.0 and earlier have no digest of their keys, so no repeat could be recognised.
+
+## More disks are lost than there are copies
+
+Rows whose last copy is gone cannot be rebuilt, and the site reports that. `copies = 3` moves the limit by one disk.
+
+`node recover` is the operator's word that the absent keepers are gone. If they are only cut off, they are still a majority, and to them the others look dead. A majority must go on, so nothing can stop them.
+Asking another site first would make every election depend on the links between sites.
+
+## All clocks jump, and stay there for a week
+
+That is also what setting wrong clocks right looks like, and a window must then drop its old days. Any time limit only moves the case.
+Deleting only once newer days have rows would need no clock, but an idle dataset would then keep its users' days for ever.
+
+## A node that is cut off serves a deleted model, and misses a revocation
+
+It sees the same silence when the other nodes are down, and pinned reads must go on then. A lease would end both.
+`tests/known/test_versions.py` shows the case.
+
+## A restored site that is cut off has no "latest"
+
+Its readers may have had a later version, or there may have been none. "Latest" must not go back, so it answers `NotReady`, and serves versions by number. The manual says so where it promises reads during a cut.
