@@ -10,10 +10,10 @@ Every disk is then just as after a power cut at the snapshot's time. Refusing jo
 | --- | --- |
 | A gap in the wall clocks | A long power cut has it too. |
 | The hypervisor's generation id | It is absent on bare machines and in containers. |
-| A later backup in the store | Nodes learn of the store only when a command names it, and there need be no later backup. |
+| A later backup in the store | Now used: a site logs each manifest before it writes it, so one that it does not know opens a loss. Before, the next backup hid the better one. But nodes see the store only when a command names it, and there need be no later backup. |
 | The loaders' receipts | A loader keeps no state, and the next one may start after the job. |
 
-`site restore --in-place` is the evidence. `tests/known/test_sites.py` shows the case.
+`site restore --in-place` is the evidence. `tests/known/test_sites.py` shows the case, and `tests/backup/test_recovery.py` the part that a backup notices.
 
 ## A restore forgets the site's last second, and its time cut off
 

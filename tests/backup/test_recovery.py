@@ -9,6 +9,7 @@ from farspan.errors import Conflict, NotReady, Refused
 from farspan.jobs import repair, site_routes
 from farspan.jobs.api import Resume
 from tests.backup.staged import backups, resume, wipe
+from tests.jobs.conftest import by_snapshot  # noqa: F401
 from tests.jobs.stage import COLUMNS, SITES, on_stage
 from tests.jobs.test_lost_erasures import remembered, told
 from tests.jobs.test_pasts import commit_and_close
@@ -227,3 +228,20 @@ async def test_a_chosen_version_that_is_lost_with_its_site_holds_up_no_job(stage
         await stage.wait("j3")
     except Refused as refusal:
         assert "no site has it" in str(refusal)
+
+
+@on_stage()
+async def test_a_forgotten_backup_shows_a_restore_that_nothing_else_does(stage, store, by_snapshot):  # noqa: F811
+    await backups(stage, "b").back_up(store)
+    await asyncio.gather(*map(stage.stop, "ac"))
+    await stage.back_up("b")
+    await stage.put("b", "monday")
+    await backups(stage, "b").back_up(store)
+    await stage.lose("b")
+    await stage.put("b", "unaware")
+    with pytest.raises(Conflict, match="gone back to before its newest backup"):
+        await backups(stage, "b").back_up(store, keep_days=0)
+    await asyncio.gather(*map(stage.start, "ac"))
+    await resume(stage, "b", "lost")
+    for place in store, store.with_name("other"), store:
+        assert not (await backups(stage, "b").back_up(place)).backup.unsettled

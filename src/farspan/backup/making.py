@@ -21,13 +21,14 @@ from farspan.backup.manifest import (
 from farspan.backup.pins import Snapshot
 from farspan.backup.pruning import Pruning
 from farspan.backup.repository import FILES, MANIFESTS, Repository
-from farspan.backup.site import NoteBackup, Site
+from farspan.backup.site import KEPT_TIMES, NoteBackup, Site
 from farspan.backup.transfer import GREET, UPLOAD, Done, Task, is_intact, put
 from farspan.border.audit import FLUSH
 from farspan.concurrency import first_of
 from farspan.errors import BadInput, Conflict, NotFound, NotReady, Unavailable
 from farspan.failpoints import failpoint
 from farspan.jobs import node_keys
+from farspan.jobs.commands import Restored
 from farspan.sitelog.restoring import FROZEN
 from farspan.transport import keys
 
@@ -62,6 +63,7 @@ class Making:
         newest = await self._run(self._newest, names)
         if names:
             await site.services.await_check()
+            await self._notice_restore(newest)
             self._check_hides_none(newest)
         self._stored = await self._run(self._repository.files)
         sound = dict(newest.files.items() & self._stored.items()) if newest else {}
@@ -90,9 +92,11 @@ class Making:
             slots=[keys.slot_for(holder, public, key) for public, holder in readers.items()],
             files=self._needed,
             lineage=lineage_of(self._secret),
+            log_us=body.time_us,
             signature=await self._run(signing.sign, self._host.config.key_file, key),
         )
         manifest = Manifest.of(next_name(names, time_us), head, body, key)
+        await site.table.propose(NoteBackup(self._secret, begun_us=body.time_us))
         await self._run(self._write_manifest, manifest)
         await site.table.propose(NoteBackup(self._secret, time_us))
         self._progress.phase = "pruning"
@@ -120,6 +124,18 @@ class Making:
         with suppress(BadInput, NotFound):
             return self._repository.manifest(names[-1]).head if names else None
         return None
+
+    async def _notice_restore(self, newest: Head | None) -> None:
+        """A backup of its own that the site does not remember shows that it has gone back."""
+        services, own = self._site.services, self._site.table.state
+        if not (
+            newest and newest.log_us and own.secret and newest.lineage == lineage_of(own.secret)
+        ):
+            return
+        earlier_us = max((each for each in own.begun_us if each <= newest.log_us), default=0)
+        too_old = not earlier_us and len(own.begun_us) == KEPT_TIMES
+        if earlier_us != newest.log_us and not too_old:  # a loss since then makes this do nothing
+            await services.propose(Restored(services.name, services.peers, earlier_us or 1, True))
 
     def _check_hides_none(self, newest: Head | None) -> None:
         """The backup of a site that has lost its past would become the one that a restore takes."""

@@ -72,6 +72,7 @@ class Head(Struct, frozen=True, kw_only=True):
     files: dict[str, int]  # all that a restore reads, with their sizes in bytes
     lineage: str = ""  # the same for all backups of a site, until it is wiped and not restored
     signature: Signature | None = None  # releases up to 0.7.0 made none
+    log_us: int = 0  # the site log's time at the backup; releases up to 0.8.0 gave none
 
 
 class Body(Struct, frozen=True, kw_only=True):

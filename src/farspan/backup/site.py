@@ -10,6 +10,7 @@ from farspan.jobs.site import SiteServices
 from farspan.sitelog.table import Entry
 
 TABLE = "backups"
+KEPT_TIMES = 1000
 
 
 class Backups(Struct):
@@ -19,6 +20,7 @@ class Backups(Struct):
     restored_us: int = 0  # when a restore was last declared
     restored_from: Backup | None = None  # None if that was in place
     backed_up_us: int = 0  # the moment that the newest finished backup holds
+    begun_us: list[int] = []  # the `log_us` of the last manifests that it may have written
 
 
 class NoteBackup(Struct, tag="Draw"):
@@ -26,6 +28,7 @@ class NoteBackup(Struct, tag="Draw"):
 
     secret: bytes
     time_us: int = 0
+    begun_us: int = 0  # just before a manifest is written
 
 
 class DeclareInPlace(Struct, tag=True):
@@ -36,6 +39,8 @@ def _apply(state: Backups, command: NoteBackup | DeclareInPlace, entry: Entry) -
     if isinstance(command, NoteBackup):
         state.secret = state.secret or command.secret
         state.backed_up_us = command.time_us or state.backed_up_us
+        if command.begun_us:
+            state.begun_us = [*state.begun_us[1 - KEPT_TIMES :], command.begun_us]
     else:
         state.restored_us, state.restored_from = entry.time_us, None
 
