@@ -11,6 +11,7 @@ from farspan.border import index, link, store
 from farspan.border.accounts import BorderState, Holding, Lease, Settle, apply, sent_bytes
 from farspan.border.api import RESERVE_BYTES
 from farspan.border.handshake import HANDSHAKE_BYTES
+from farspan.border.messages import MessageName
 from farspan.errors import Refused, Unavailable
 from farspan.sim.wan import Wan
 from farspan.sitelog.table import Entry
@@ -269,3 +270,21 @@ def test_leases_never_add_up_to_more_than_the_cap(seed):
             apply(state, Settle("j", holder, final), Entry(step, step))
         metered = sum(sent_bytes(state.accounts["j"], ["b", "c"]).values())
         assert sum(spent.values()) <= metered <= allowance + 100
+
+
+@pytest.mark.parametrize("kind", ["leader", "policy"])
+def test_a_pinned_note_outlasts_both_of_its_copies(tmp_path, monkeypatch, kind):
+    monkeypatch.setattr(store, "MAX_CACHE_BYTES", 0)
+
+    async def scenario():
+        async with world(tmp_path) as w:
+            a, site = await w.exchange("a"), w.cluster["a"]
+            await a.put(note := MessageName(kind, 0, 0, "a"), b"first")
+            await eventually(lambda: len(a._index._live_holders(note)) == 2)
+            for path in packs(site):
+                path.unlink()
+            assert await a.read_messages([note]) == [None]
+            await a.put(note, b"second")
+            assert await a.read(note) == b"first"
+
+    uvloop.run(scenario())

@@ -65,7 +65,7 @@ class Exchange:
         return await self._index.has(name)
 
     async def put(self, name: MessageName, payload: bytes) -> None:
-        """Store a message. Other bytes under a name already used raise `Refused`."""
+        """Store a message. Other bytes under a used name raise `Refused`, unless it is pinned."""
         self._check_open()
         check_size(name, len(payload))
         await self._index.put(name, await hashed(self._host, payload))

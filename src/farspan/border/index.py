@@ -10,7 +10,7 @@ import itertools
 import shutil
 from collections.abc import Callable, Sequence
 
-from farspan.border.messages import MessageName
+from farspan.border.messages import PINNED_KINDS, MessageName
 from farspan.border.store import BUFFER_SHARE, KEEP, NAMES, READ, Message, Store, Where, packed
 from farspan.errors import Refused, Unavailable
 from farspan.placement import MIN_COPIES
@@ -38,6 +38,7 @@ class MessageIndex:
         self._node = host.config.node
         self._holders: dict[MessageName, set[str]] = {}
         self._known: dict[MessageName, tuple[bytes, int]] = {}  # digest and size
+        self._pinned: dict[MessageName, Message] = {}
         self._unwritten: dict[MessageName, Message] = {}
         self._unwritten_bytes = 0
         self._limit_bytes = min(UNWRITTEN_BYTES, BUFFER_SHARE * host.config.memory_bytes)
@@ -81,6 +82,7 @@ class MessageIndex:
         """
         if await self.has(name) and name not in self._known:
             await self.read(name)
+        message = self._pinned.get(name, message)
         first = self._remember(name, message)
         if first != message.digest:
             raise Refused(
@@ -146,6 +148,8 @@ class MessageIndex:
 
     def _remember(self, name: MessageName, message: Message) -> bytes:
         """Returns the digest that the message had when it was first seen."""
+        if name.kind in PINNED_KINDS:
+            self._pinned.setdefault(name, message)
         return self._known.setdefault(name, (message.digest, len(message.payload)))[0]
 
     def _live_holders(self, name: MessageName) -> list[str]:

@@ -32,6 +32,8 @@ CROSSING_KINDS = (  # a kind's position is its code on the wire, so only append
 )
 ROUND_KINDS = ("gram", "ritz", "residual", "step", "caps", "bound", "masked", "total")
 """Those that come again in each round, with the same parts from the same sites."""
+PINNED_KINDS = ("policy", "leader")
+"""Small notes that any leader may propose, of which the first stands. None can be made again."""
 MAX_MESSAGE_BYTES = 256 * 2**20
 MAX_NUMBER = 2**31 - 1
 
