@@ -305,6 +305,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Why a restarted site still waits for every keeper](restart-without-a-keeper.md)
 - [Declaring a dataset stopped another one's nights](bug-new-dataset-revived-old-jobs.md)
 - [The realistic nights run on real nodes](realistic-nights-on-nodes.md)
+- [After a long cut, all waiting jobs ran at once](bug-all-jobs-ran-after-a-cut.md)
+- [Two restarts got a running job refused for faulty hardware](bug-restarts-refused-a-running-job.md)
 
 </details>
 

@@ -72,5 +72,4 @@ The jobs then run one at a time, in 33 to 67 s on an overloaded machine, where o
 
 ## What is left
 
-A job that lost its turn while it waited for a site finishes the step that it had begun. So after a long cut, each waiting job may run one step at the same time, and pass the budget for that long.
-That is the price of never blocking. A budget under the 200 MB that a node needs cannot be kept at all.
+A job that lost its turn while it waited for a site [asks for it again](bug-all-jobs-ran-after-a-cut.md). A budget under the 200 MB that a node needs cannot be kept at all.

@@ -3,13 +3,16 @@
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
 
+from farspan.dataflow.site import Address
 from farspan.node.node import Node
 from farspan.runtime import service, turns
 from farspan.runtime.memory import Shape, divide_among, least_share
+from farspan.runtime.site import NodeSite
 from farspan.sim.federation import Federation
 from tests.engine.harness import Run, same_bits, split, tastes
 from tests.engine.test_forms import Sites
@@ -126,6 +129,32 @@ def test_a_job_whose_attempts_keep_failing_lets_newer_ones_run_between_them(cloc
                 assert site.ahead_of("next") == []
                 await waiting
                 clock.now_s += turns.COMPUTING_S
+
+    asyncio.run(main())
+
+
+def test_jobs_whose_messages_come_together_after_a_cut_go_on_in_turn(clock):
+    async def main():
+        site, healed, address = turns.Turns(), asyncio.Event(), Address("start", 0, 0, "far")
+
+        async def fetch(_name):
+            await healed.wait()
+
+        async def step(job):
+            await site.wait(job)
+            node = SimpleNamespace(name="here", turn=partial(site.wait, job), _wanted={address})
+            node._job, node._turns, node._exchange = job, site, SimpleNamespace(fetch=fetch)
+            clock.now_s += turns.IDLE_S
+            return asyncio.create_task(NodeSite.arrival(node, address))
+
+        with site.entered("new", 2, 3.0):
+            with site.entered("old", 1, 3.0):
+                old, new = await step("old"), await step("new")
+                await asyncio.sleep(0)
+                healed.set()
+                await old
+                assert site.ahead_of("new") == ["old"] and not new.done()
+            await new
 
     asyncio.run(main())
 

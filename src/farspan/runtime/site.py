@@ -160,6 +160,8 @@ class NodeSite(ScratchSite):
                 await self._exchange.expect(MessageName(*later))
             if delivery := await self._exchange.fetch(MessageName(*address)):
                 self.trace.delivered(address.author, delivery)
+            if self._turns.has_lapsed(self._job):
+                await self.turn()
         elif not await self.has(address):
             await self._stored[address].wait()
 

@@ -7,7 +7,8 @@ needs every site, and sites do not agree on turns, so three rules prevent a dead
 2. A job waits for a newer one only while that computes here, and a newer one begins no step
    meanwhile. So waits for other sites all point to older jobs, and cannot form a cycle.
 3. A job keeps newer ones waiting only while it gets on. It gives up its turn when its attempt
-   fails, or when it has had nothing to compute for `IDLE_S`.
+   fails, or when it has had nothing to compute for `IDLE_S`. In that case it asks again when the
+   message that it waited for comes, before it goes on with its step.
 """
 
 import math
@@ -70,6 +71,10 @@ class Turns:
                 self._changed.fire()
         finally:
             own.waiters -= 1
+
+    def has_lapsed(self, job: str) -> bool:
+        """Whether others may have taken its turn, so that it must `wait` even within a step."""
+        return job in self._jobs and not self._jobs[job].worked_within(IDLE_S)
 
     def note_work(self, job: str) -> None:
         """Some node has just computed for the job."""
