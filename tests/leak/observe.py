@@ -200,7 +200,7 @@ class Watcher:
 
     def _on_coded_round(self, sums, before, request, finish):
         site, strips = sums._site, len(sums._split.owners)
-        forecast = request.forecast._replace(known=request.forecast.known + request.expected)
+        forecast = request.forecast._replace(known=request.expected_and_known)
         how = "int16" if request.rough else "plain"
         forecast = sums._own(f"seen {request.round}", before.sent, request.basis, forecast, how)
 
@@ -212,7 +212,8 @@ class Watcher:
         async def note():
             lines = await whole(forecast, strips)
             lines += await whole(forecast._replace(part=news), strips)
-            w = await whole(mixed(request.basis, request.expected), strips)
+            expected = request.expected_and_known() - request.forecast.known()
+            w = await whole(mixed(request.basis, expected), strips)
             self.coded[request.round] = Seen(w, lines)
 
         if is_victim(site):
