@@ -10,6 +10,9 @@
 latest date in each decides, and then, in names of one shape, their months, numbers and weekdays. Refusing such names
 would have been shorter, but would have stopped programs that work.
 
+**A regression.** An independent review found `week-01` refused after `week-52`, and `1pm` after `12pm`. A number without
+a date or a month may now start again: it is late only if it is at most a third below the last.
+
 **Test.** `tests/inputs/test_nightly.py`.
 
 **Cost.** Names without a year repeat, so a night that is over four months or two weekdays late passes for the next

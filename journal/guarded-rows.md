@@ -24,3 +24,8 @@ Batches then wait for up to two seconds, so that the next attempt finds a gap. I
 send batches without a pause, and no batch of the loads is sent twice.
 
 The check at the commit may outlast a request, so it goes on if the loader hangs up.
+
+## A wrong guess
+
+I took the rules that a check starts with for valid until it ends. But a load can commit in between, and its rows were then refused as a stranger's: those of
+yesterday's export of the same matrix, or a load's own after a retried commit. A check that fails is now repeated if a load has committed meanwhile.

@@ -22,4 +22,4 @@ One case can be told, since the caller has declared more. `--as-of` names an exp
 The site now refuses to add it under a second id, unless it has `--any-day`. The test is in `tests/inputs/test_repeats.py`.
 
 The first version failed an older test: after a readmission, a new id is the documented way to bring in lines that were erased. So the rule looks only at loads
-since the last readmission. It does not cover `--day`, which dates events and not an export.
+since the last readmission. An independent review found the same for a `replace`. The rule does not cover `--day`, which dates events and not an export.

@@ -153,3 +153,20 @@ def test_a_retried_commit_does_not_take_its_own_rows_for_others(site, monkeypatc
     site.client.stage_batch("d", load, 0, batch)
     monkeypatch.setattr(Collisions, "_protected", after_the_first_request)
     assert site.call(site.service.commit("d", load.id, load.ticket)).committed
+
+
+def test_an_earlier_export_that_commits_during_the_check_is_no_collision(site, gate, monkeypatch):
+    async def after_the_other(*arguments):
+        await site.service.commit("d", other.id, other.ticket)
+        return await search(*arguments)
+
+    def once(*arguments):
+        monkeypatch.setattr(Collisions, "_protected", search)
+        return after_the_other(*arguments)
+
+    site.declare()
+    gate.die_before("commit", matrix, site, 10, as_of=ago(2))
+    (other,), search = site.client.loads("d"), Collisions._protected
+    monkeypatch.setattr(Collisions, "_protected", once)
+    later = request_for(Batch(["0"], [0, 0], [], []), as_of=ago(1), numbered=RowNumbers(rows=10))
+    assert site.call(site.service.begin("d", later)).missing

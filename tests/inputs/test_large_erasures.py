@@ -10,6 +10,12 @@ from tests.rows.support import disks_with
 ERASE = {"op": "erase", "load_id": "list"}
 
 
+@pytest.fixture(autouse=True)
+def patient_counts(monkeypatch):
+    """A site gives up counting rows after a few seconds, which compiling its kernels can take."""
+    monkeypatch.setattr("farspan.rows.writing.erasing.SEARCH_S", 300)
+
+
 @pytest.mark.parametrize("load_id", [None, "list"])
 @pytest.mark.parametrize("dropped", [False, True])
 def test_an_erasure_that_dies_has_erased_nobody_and_holds_its_label(site, gate, load_id, dropped):
@@ -22,7 +28,7 @@ def test_an_erasure_that_dies_has_erased_nobody_and_holds_its_label(site, gate, 
     if dropped:
         site.call(site.service.store.table.propose(DropIdleLoads(0)))
     loaded = site.load(LINES, **options)
-    assert loaded.rows == len(USERS)
+    assert (loaded.rows, loaded.found) == (len(USERS), len(USERS))
     assert loaded.batches_found == (0 if dropped else 2)
     site.check([], site.cut(site.sealed("night").time_us))
     assert site.load(LINES).erased_rows == len(USERS)
@@ -67,3 +73,10 @@ def test_neither_a_restore_nor_a_deletion_holds_it_up(site):
     site.load(lines, **ERASE)
     site.erase_now("nobody")
     assert not site.rows() and not disks_with(site.nodes, b"a-telling-key")
+
+
+def test_a_longer_list_under_its_id_takes_the_place_of_a_dead_run(site, gate):
+    site.declare()
+    gate.die_before(2, site.load, LINES, seal="night", **ERASE)
+    assert not site.load([*LINES, ("more", "a", 1)], seal="night", **ERASE).seal_held
+    assert not site.ledger.open_loads

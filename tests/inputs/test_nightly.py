@@ -167,6 +167,8 @@ def test_a_rerun_dates_a_night_that_an_earlier_release_left_undated(site, tmp_pa
         "20260101-05 20260101-06",
         "2026010509 2026010510",
         "night-9 night-10",
+        "2026-01-05-12pm 2026-01-05-1pm",
+        "2026-01-05-1130am 2026-01-05-1pm",
         "sunday monday",
         "w1-fri w2-wed",
     ],
@@ -211,3 +213,8 @@ def test_the_late_export_of_a_night_that_adds_is_added(site, tmp_path, day):
     site.load([("ann", "a", 1)], day=day and TODAY)
     run_night(site, tmp_path, str(TODAY), [("ann", "b", 1)])
     site.check([("ann", "a", 1), ("ann", "b", 1)])
+
+
+@pytest.mark.parametrize("names", ["mon-14 tue-02", "week-52 week-01", "1231 0101", "fri mon"])
+def test_names_that_start_again_are_not_late(names):
+    assert night_names.compare(*reversed(names.split())) < 0

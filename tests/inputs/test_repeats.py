@@ -167,3 +167,11 @@ def test_a_replayed_full_load_keeps_what_came_while_its_first_run_was_open(
     site.fold_history()
     site.load(LINES, replay=True, **export)
     site.check([*LINES, ("ann", "b", 1)])
+
+
+def test_an_addition_that_a_late_export_has_replaced_can_be_added_again(site):
+    site.declare()
+    site.load([("ann", "a", 1)], op="add", load_id="monday", as_of=TODAY)
+    site.load([("ann", "b", 1)], as_of=YESTERDAY, any_day=True)
+    site.load([("ann", "a", 1)], op="add", load_id="monday-again", as_of=TODAY)
+    site.check([("ann", "a", 1), ("ann", "b", 1)])

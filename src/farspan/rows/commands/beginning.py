@@ -100,6 +100,8 @@ class _Begin(Change):
         has_lines = any(each.load.content != NO_LINES for each in wanted)
         for each in new:
             if before := answers.get(each.load.id) or _lacked_day(ledger, earlier, request):
+                if request.op == "erase":
+                    raise Conflict("that id is taken by an erasure with other content")
                 corrections.check_declared(ledger, before, each.load, request.correct)
                 if self.strict_ids and has_lines and not request.full:
                     corrections.check_stays_full(ledger, before, each.load)
@@ -293,7 +295,7 @@ def _resumes(running: list[OpenLoad], new: list[OpenLoad]) -> bool:
         return a.has_lines_of(b) and len(forms) == 1
 
     return len(running) == len(new) and all(
-        same(a.load, b.load) and a.erasure == b.erasure for a, b in zip(running, new, strict=True)
+        same(a.load, b.load) for a, b in zip(running, new, strict=True)
     )
 
 

@@ -39,12 +39,14 @@ def check_not_late(
 def check_not_added(ledger: Ledger, load: Load) -> None:
     """An export with the date and the lines of another is that export, whatever its id.
 
-    After a readmission, though, a new id is the way to bring in lines that were erased.
+    After a readmission or a `replace`, though, a new id is the way to bring its lines back.
     """
     if load.op != "add" or not load.as_of:
         return
     since_us = max((bar.time_us for bar in ledger.bars if bar.from_day), default=0)
     for other in takewhile(lambda e: e.time_us > since_us, reversed(ledger.committed.values())):
+        if other.op == "replace" and other.rows:
+            return
         if other.as_of == load.as_of and other.rows and other.checksum and other.has_lines_of(load):
             raise Conflict(
                 f"this export of {load.as_of} was already added to dataset {ledger.dataset.name} "

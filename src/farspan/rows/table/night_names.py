@@ -9,13 +9,12 @@ YEAR = r"(?<!\d)(20\d\d)"
 YEAR_FIRST = YEAR + r"(?:(\d\d)(\d\d)|[-_.](\d\d?)[-_.](\d\d?))"
 MONTHS = "january february march april may june july august september october november december"
 WEEKDAYS = "monday tuesday wednesday thursday friday saturday sunday"
+MONTH, WEEKDAY, NUMBER = "M", "W", "N"
 
 
-class _Parts(NamedTuple):
-    shape: list[str]  # its words, with a sign in the place of each of the following
-    months: list[int]
-    numbers: list[int]
-    weekdays: list[int]
+class _Part(NamedTuple):
+    kind: str  # MONTH, WEEKDAY, NUMBER, or else the word itself
+    place: int = 0
 
 
 def days_in(night: str) -> list[date]:
@@ -35,17 +34,21 @@ def compare(night: str, other: str, is_night: bool = True) -> int | None:
     Unless it is known that the other `is_night`, it must be spelled in the same way.
     """
     days, its_days, own, its = days_in(night), days_in(other), _parts(night), _parts(other)
-    alike = own.shape == its.shape
+    alike = [part.kind for part in own] == [part.kind for part in its]
     if (is_night or alike) and days and its_days and (apart := max(its_days) - max(days)):
         return apart.days
     if not alike:
         return None
-    steps = [
-        *(_ahead(a, b, 12) for a, b in zip(own.months, its.months, strict=True)),
-        *(b - a for a, b in zip(own.numbers, its.numbers, strict=True)),
-        *(_ahead(a, b, 7) for a, b in zip(own.weekdays, its.weekdays, strict=True)),
-    ]
-    return next(filter(None, steps), 0)
+    wraps = not days and all(part.kind != MONTH for part in own)
+    pairs = sorted(zip(own, its, strict=True), key=lambda pair: pair[0].kind != MONTH)
+    for (kind, place), (_, its_place) in pairs:
+        if place == its_place:
+            continue
+        if kind == NUMBER and (place > its_place or not wraps):
+            return its_place - place
+        # A bare number may start again, as those of weeks do, so it may be its cycle's last.
+        return _ahead(place, its_place, 12 if kind == MONTH else max(7, its_place + 1))
+    return 0
 
 
 def _ahead(place: int, other: int, cycle: int) -> int:
@@ -54,18 +57,20 @@ def _ahead(place: int, other: int, cycle: int) -> int:
     return steps if steps <= cycle // 3 else steps - cycle
 
 
-def _parts(night: str) -> _Parts:
-    parts = _Parts([], [], [], [])
-    for number, word in re.findall(r"(\d+)(?:st|nd|rd|th)?|([a-z]+)", night.lower()):
-        if number:
-            parts.numbers.append(int(number))
+def _parts(night: str) -> list[_Part]:
+    parts = []
+    for number, half, word in re.findall(r"(\d+)(?:st|nd|rd|th|([ap]m))?|([a-z]+)", night.lower()):
+        if half:
+            hhmm = int(number) * (100 if len(number) <= 2 else 1)
+            parts.append(_Part(NUMBER, hhmm % 1200 + 1200 * (half == "pm")))
+        elif number:
+            parts.append(_Part(NUMBER, int(number)))
         elif months := _places(word, MONTHS):
-            word = "M"
-            parts.months.extend(months)
+            parts.append(_Part(MONTH, *months))
         elif weekdays := _places(word, WEEKDAYS):
-            word = "W"
-            parts.weekdays.extend(weekdays)
-        parts.shape.append(word)
+            parts.append(_Part(WEEKDAY, *weekdays))
+        else:
+            parts.append(_Part(word))
     return parts
 
 

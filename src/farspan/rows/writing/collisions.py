@@ -4,14 +4,16 @@ Each search returns the stamp up to which it has seen all changes. The site log 
 that a later change may collide with.
 """
 
+from collections.abc import Awaitable, Callable
 from datetime import date
 from functools import partial
+from typing import TypeVar
 
 import numpy as np
 
-from farspan.errors import Unavailable
-from farspan.rows.api import LoadRequest
-from farspan.rows.commands.loads import RefuseCorrection, find
+from farspan.errors import Conflict, Unavailable
+from farspan.rows.api import Load, LoadRequest
+from farspan.rows.commands.loads import RefuseCorrection
 from farspan.rows.reading.shards import Shards, split, stored_bytes
 from farspan.rows.segments import segment
 from farspan.rows.segments.records import SLOTS, STAMP, Offsets, longs
@@ -26,6 +28,9 @@ from farspan.rows.texts import Texts
 from farspan.specs import Cut
 
 PROBED_ROWS = 128  # from a matrix's start, as many spread over all of it, and its last
+RECHECKS = 3
+
+Result = TypeVar("Result")
 
 
 class Collisions:
@@ -34,9 +39,11 @@ class Collisions:
 
     async def check_request(self, dataset: str, request: LoadRequest) -> None:
         """Refuse most loads that collide before they begin. Matrices share their first keys."""
-        if not (request.numbered or request.night):
-            return
-        await self._store.host.log.sync()
+        if request.numbered or request.night:
+            await self._store.host.log.sync()
+            await self._settled(dataset, partial(self._check_request, dataset, request))
+
+    async def _check_request(self, dataset: str, request: LoadRequest) -> None:
         ledger = self._store.state.ledger(dataset)
         own = ledger.committed.get(request.id or "")
         if own and (own.has_lines_of(request) or not request.correct):  # its id decides
@@ -75,14 +82,18 @@ class Collisions:
 
     async def check_batch(self, dataset: str, running: OpenLoad, keys: Texts) -> int:
         """`check_keys` for a load's batch."""
-        seen_us = (ledger := self._store.state.ledger(dataset)).clock_us
-        for guard in guards.of_load(ledger, running):
-            if await self._collide(dataset, running.load.day, keys, guard):
-                self._refuse(dataset, running, guard)
-        return seen_us
+
+        def check() -> Awaitable[int]:
+            guarded = guards.of_load(self._store.state.ledger(dataset), running)
+            return self.check_keys(dataset, running.load.day, keys, guarded)
+
+        return await self._settled(dataset, check)
 
     async def check_staged(self, dataset: str, running: OpenLoad) -> int:
         """Like `check_keys`, for what was saved since the load's batches were checked."""
+        return await self._settled(dataset, partial(self._check_staged, dataset, running))
+
+    async def _check_staged(self, dataset: str, running: OpenLoad) -> int:
         state, day = self._store.state, running.load.day
         seen_us = (ledger := state.ledger(dataset)).clock_us
         if running.night:
@@ -98,17 +109,29 @@ class Collisions:
                 for file, part in index.overlapping(staged, *slots).items():
                     try:
                         if await has_any(self._shards, hashes, file, part):
-                            self._refuse(dataset, running, guard)
+                            raise guard.refusal
                     except Unavailable:
                         if file in self._store.state.files:  # else the commit asks for it again
                             raise
         return seen_us
 
-    def _refuse(self, dataset: str, running: OpenLoad, guard: Guard) -> None:
-        """Unless another request has committed the load, whose own rows were then found."""
-        ledger, load = self._store.state.ledger(dataset), running.load
-        if isinstance(find(ledger, load.id, load.ticket), OpenLoad):
-            raise guard.refusal
+    async def _settled(self, dataset: str, check: Callable[[], Awaitable[Result]]) -> Result:
+        """Repeat a check that fails while a load commits, since its guards may then be out of date.
+
+        That load may be the one checked, or a matrix that this one may follow.
+        """
+
+        def last_commit() -> Load | None:
+            return next(reversed(self._store.state.ledger(dataset).committed.values()), None)
+
+        for _ in range(RECHECKS):
+            before = last_commit()
+            try:
+                return await check()
+            except Conflict:
+                if last_commit() == before:
+                    raise
+        return await check()
 
     async def _collide(self, dataset: str, day: date | None, keys: Texts, guard: Guard) -> bool:
         if not len(hashes := await self._io(_hashes, keys, guard)):

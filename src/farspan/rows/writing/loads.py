@@ -47,7 +47,9 @@ class Loads:
         await self._collisions.check_request(dataset, request)
         ticket, erasure = secrets.token_hex(8), ""
         if request.op == "erase":  # its batches' receipts keep its id, and no restore holds it up
-            erasure, request = request.id or "", replace(request, id=None, replay=True)
+            erasure = request.id or ""
+            own_id = request.id and f"erase-{segment.digest_of(erasure.encode())}"
+            request = replace(request, id=own_id, correct=False, seen_index=None, replay=True)
         asked = dataset, generation, request, ticket, today, trial
         begin = BeginLoad(*asked, revised=True, shares_days=True, strict_ids=True, erasure=erasure)
         load = await self._store.table.propose(begin, Load)
