@@ -82,6 +82,5 @@ Every version had exactly its rows and entries, and missed at most 0.063% of the
 
 - The same lines under a new id are added again. Only the caller can know whether they happened twice.
 - A readmission lets in all of a user's lines in the loads from its day on. If those files still have old lines, nothing in them says so.
-- An unknown item is added, or awaited, even if only an erased user's lines have it. Items get their numbers before a batch is sent, and only the site knows
-  the erased keys. A loader could send it all keys first, as 0.4.0 did for undated loads, at the price of a second pass over them in each load with a new item.
+- An unknown item is awaited at its site even if only an erased user's lines have it. It is [no longer added](bug-an-erased-user-s-item.md).
 - A history commits day by day, since a load has one day. A job that does not wait for its seal may see some days only.

@@ -40,6 +40,7 @@ ALLOWED = {
         "PUT /v1/datasets/{dataset}/seals/{label}",
         "POST /v1/datasets/{dataset}/awaited",
         "GET /v1/datasets/{dataset}/awaited",
+        "POST /v1/datasets/{dataset}/erased",
         "GET /v1/datasets/{dataset}/loads",
         "POST /v1/datasets/{dataset}/loads",
         "PUT /v1/datasets/{dataset}/loads/{load}/batches/{number}",

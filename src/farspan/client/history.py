@@ -15,6 +15,7 @@ from msgspec import Struct, structs
 from farspan.client import loading, streams
 from farspan.client.connection import Connection
 from farspan.client.loading import Loaded, OnProgress, Run, Skipped
+from farspan.client.new_items import add_unknown_items
 from farspan.client.rows import RowsClient
 from farspan.errors import BadInput
 from farspan.inputs.columns import Columns
@@ -139,7 +140,8 @@ def _save(
     request = structs.replace(request, unlike=unlike)
     if width > columns.count:  # new items stay for good
         client.begin_history(dataset, request, trial=True)
-    added = loading.add_unknown_items(client, dataset, columns, width)
+    parts = ((day, lines_of(day)) for day in days)
+    added = add_unknown_items(client, dataset, columns, width, parts)
     client.await_items(dataset, columns.new.texts.to_pylist())
     request = structs.replace(request, columns=client.dataset(dataset).columns)
     begun = client.begin_history(dataset, request)

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from farspan.client import streams
 from farspan.client.connection import Connection
+from farspan.client.new_items import add_unknown_items
 from farspan.client.rows import RowsClient, as_day, random_id
 from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.inputs.columns import Columns
@@ -208,7 +209,8 @@ def ingest(
         unlike = false_repeats(client, dataset, run, lambda: [trial()], lambda load: staged)
         run = replace(run, unlike=unlike)
         try_out(client, dataset, staged, run)
-        added = add_unknown_items(client, dataset, columns, staged.width)
+        parts = [(run.day or run.as_of, staged)]
+        added = add_unknown_items(client, dataset, columns, staged.width, parts)
         loaded = save(client, dataset, staged, run, on_progress)
         return replace(loaded, readings=chosen, columns_added=added)
 
@@ -323,17 +325,6 @@ def missing_rows(sources: Sequence[Source]) -> BadInput | None:
     if empty := next((each.beside_empty for each in sources), ""):
         return may_have_failed(empty)
     return BadInput(NO_ROWS) if not sources else None
-
-
-def add_unknown_items(client: RowsClient, dataset: str, columns: Columns, width: int) -> int:
-    """Give the dataset the `width` that a load needs, if it may. Returns how many it lacked."""
-    if columns.unknown_items != "add" or width <= columns.count:
-        return 0
-    if columns.items is None:
-        client.widen(dataset, width)
-    else:
-        client.add_items(dataset, sorted(columns.new.texts.to_pylist()))
-    return width - columns.count
 
 
 def save(

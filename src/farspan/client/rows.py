@@ -25,6 +25,7 @@ from farspan.rows.api import (
     HistoryRequest,
     Holdings,
     Items,
+    Keys,
     Load,
     LoadRequest,
     Lookup,
@@ -146,6 +147,20 @@ class RowsClient:
             for page in pages
         )
         return [number for numbers in calls for number in numbers]
+
+    def erased(self, dataset: str, keys: TextsLike, day: date | None) -> list[int] | None:
+        """The positions of the keys that a load of that day leaves out.
+
+        It is None if the dataset has had no erasure.
+        """
+        path, found = url("datasets", dataset, "erased"), list[int]()
+        pages = [(page.first, page.names) for page in _pages(0, Texts.of(keys))]
+        for first, names in pages or [(0, [])]:
+            own = self._call("POST", path, list[int] | None, json=Keys(keys=names, day=day))
+            if own is None:
+                return None
+            found += [first + position for position in own]
+        return found
 
     def begin_load(self, dataset: str, request: LoadRequest, trial: bool = False) -> Load:
         """Begin a load, or find it again. A `trial` gives the same answer, and changes nothing."""

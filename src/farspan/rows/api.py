@@ -333,6 +333,11 @@ class Names(Spec, frozen=True, kw_only=True):
     names: Annotated[list[str], Meta(min_length=1, max_length=MAX_ITEMS)]
 
 
+class Keys(Spec, frozen=True, kw_only=True):
+    keys: Annotated[list[str], Meta(max_length=MAX_ITEMS)]
+    day: date | None = None  # of the load that has them, or its `as_of`
+
+
 class JsonRow(Spec, frozen=True, kw_only=True):
     key: str | int
     columns: list[Annotated[int, Meta(ge=0, lt=COLUMN_LIMIT)]] = field(default_factory=list)

@@ -20,6 +20,7 @@ from farspan.rows.api import (
     Found,
     HistoryRequest,
     Items,
+    Keys,
     LoadName,
     LoadRequest,
     Lookup,
@@ -30,7 +31,9 @@ from farspan.rows.api import (
     WindowDays,
 )
 from farspan.rows.batch import MAX_BATCH_BYTES, Batch
-from farspan.rows.texts import MAX_TEXT_BYTES
+from farspan.rows.segments.segment import hash_keys
+from farspan.rows.table.erasures import barred, marks_of
+from farspan.rows.texts import MAX_TEXT_BYTES, Texts
 from farspan.rows.writing import json_batch
 from farspan.rows.writing.readmitting import Placing
 from farspan.specs import Spec
@@ -209,6 +212,17 @@ def add_routes(rows: "RowService") -> None:
     async def list_awaited(request: web.Request, dataset: str) -> object:
         await reserve(request, NAMES_FOOTPRINT * MAX_ITEM_BYTES)
         return await catalogues.awaited_page(dataset, query(request, _PageQuery).first)
+
+    @route("POST", "/erased", "loader")
+    async def find_erased(request: web.Request, dataset: str) -> object:
+        def positions() -> object:
+            marks = marks_of(hash_keys(Texts.of(asked.keys)))
+            return barred(marks, bars, asked.day).nonzero()[0].tolist()
+
+        asked = await read_json(request, Keys, MAX_NAMES_JSON_BYTES)
+        await host.log.sync()
+        bars = list(rows.store.state.ledger(dataset).bars)
+        return await host.io(positions) if bars else None
 
     @route("GET", "/loads", "loader")
     async def list_loads(request: web.Request, dataset: str) -> object:
