@@ -19,6 +19,7 @@ from farspan.specs import Cut, ModelSpec
 
 _PIECE_ENTRIES = 2**21  # of a sample, in memory at a time
 _MOST_PIECES = 64
+_FREE_BITS, _LEAST_STEP_BYTES = 7, 2**20  # to which a disk's free space is rounded
 _VALUE_GROUPS = 15  # of a piece. The median group counts, so that no single row does.
 
 
@@ -64,7 +65,14 @@ async def admit(site: SiteServices, cut: Cut, job: Demand) -> None:
 
 def _footprint(site: SiteServices, job: Demand, size: Size, rooms: list[Room]) -> Footprint:
     config = site.host.config
+    rooms = [room._replace(disk_bytes=rounded_bytes(room.disk_bytes)) for room in rooms]
     return footprint(job, size, rooms, config.policy != "open", config.copies)
+
+
+def rounded_bytes(free_bytes: int) -> int:
+    """Down, for other sites. The exact free space would show the size of each load and erasure."""
+    step = max(1 << free_bytes.bit_length() >> _FREE_BITS, _LEAST_STEP_BYTES)
+    return free_bytes // step * step
 
 
 async def _sampled_size(site: SiteServices, cut: Cut) -> Size:
