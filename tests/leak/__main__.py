@@ -37,6 +37,7 @@ from tests.engine.harness import Run
 from tests.leak.evidence import Collection, of_model, redrawn, stack_of
 from tests.leak.marks import UNLIKELY, against_chance, is_short, mark
 from tests.leak.observe import CODED_VICTIM, Watcher, check_taps
+from tests.leak.rows import crawlers, with_heavy_users
 from tests.leak.sensing import Sensed
 from tests.leak.search import as_matrix, search, standing_out
 
@@ -60,6 +61,8 @@ def arguments(line=None):
     parser.add_argument("--joining", type=int, default=0, help="seek rows that join half way")
     parser.add_argument("--repeats", action="store_true", help="then cold jobs, to the limit")
     parser.add_argument("--planted", action="store_true", help="add unusual rows at five sites")
+    parser.add_argument("--crawlers", type=float, default=0, help="add this share of long rows")
+    parser.add_argument("--heavy", type=float, default=0, help="give this share large values")
     parser.add_argument("--limit", type=float, default=EXPOSURE_LIMIT, help="of the exposure")
     parser.add_argument("--epsilon", type=float, help="the sites' other limit")
     parser.add_argument("--secret", type=int, default=0, help="the seed of the sites' secrets")
@@ -94,6 +97,11 @@ class Trial:
             coins = np.random.default_rng(1).integers(2, size=count)
             self.held |= is_short(self.rows) & (self.site > 0) & (coins == options.short_half)
         self.held[options.without] = True
+        if options.heavy:
+            self.rows = with_heavy_users(self.rows, options.heavy, rng)
+        if options.crawlers:
+            long = crawlers(round(options.crawlers * count), self.rows.shape[1], rng)
+            self._append(long, rng.choice(self.site, long.shape[0]))
         if options.planted:
             self._plant(rng)
         self.members = [np.flatnonzero(~self.held & (self.site == s)) for s in range(len(ends))]
@@ -118,6 +126,9 @@ class Trial:
         sets = [rng.choice(width, length, replace=False) for _, length, _ in kinds]
         site, _, values = np.array(kinds).T
         new = as_matrix(list(map(np.sort, sets)), width) * values[:, None].astype(np.float32)
+        self._append(new, site)
+
+    def _append(self, new, site):
         self.rows = sp.vstack([self.rows, new], format="csr")
         self.site, self.held = np.r_[self.site, site], np.pad(self.held, (0, len(site)))
 

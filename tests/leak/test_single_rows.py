@@ -137,6 +137,16 @@ def test_one_large_value_names_its_item_in_no_message(value):
     assert np.count_nonzero(np.array(places) == 0) <= 3 and with_line <= 2
 
 
+@pytest.mark.parametrize("value", [7, 20, 1e4, 1e12])
+def test_an_item_of_one_large_value_gets_a_line_only_by_chance(value):
+    """At one in 25, 5 of 120 such items get one, and over 14 do in one draw of 10,000."""
+    rows, with_line = sp.vstack([row_of([ITEMS + n], value, ITEMS + 200) for n in range(30)]), 0
+    for secret in range(4):
+        _, products = Watcher().run(with_row(rows), 4, ANY_COST, policy="private", secret=secret)
+        with_line += np.hstack([seen.lines[ITEMS:][:30] for seen in products]).any(axis=1).sum()
+    assert with_line <= 14
+
+
 def test_nor_do_all_of_a_job_s_probes_together_favour_that_item():
     """By chance its mean place among 200 is 100, with a deviation of 20. Unmuted, it is 16."""
     places, sites = [], with_row(row_of([ITEMS], 1e4, ITEMS + 200))
