@@ -307,6 +307,9 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [The realistic nights run on real nodes](realistic-nights-on-nodes.md)
 - [After a long cut, all waiting jobs ran at once](bug-all-jobs-ran-after-a-cut.md)
 - [Two restarts got a running job refused for faulty hardware](bug-restarts-refused-a-running-job.md)
+- [An erased user's item joined the catalogue](bug-an-erased-user-s-item.md)
+- [Checking every field that crosses a border](every-field-that-crosses.md)
+- [What the default privacy limit cannot hide](what-the-default-cannot-hide.md)
 
 </details>
 
