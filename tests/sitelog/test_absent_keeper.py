@@ -48,11 +48,13 @@ def test_promises_hold_through_power_cuts_that_leave_a_keeper_away():
     assert sum(site.run()["without one"] for site in sites) >= 50
 
 
-def restart(rosters, answered, empty=""):
+def restart(rosters, answered, empty="", **layout):
     """Only the first roster is known to be committed."""
     journal = Journal(origin(first_roster(ADDRESSES)))
     for index, keepers in enumerate(rosters, 1):
-        journal.append(Record(1, index, roster=Roster(ADDRESSES, dict.fromkeys(keepers, 1))))
+        journal.append(
+            Record(1, index, roster=Roster(ADDRESSES, dict.fromkeys(keepers, 1), **layout))
+        )
     journal.commit_to(1)
     election = poll(journal, dict.fromkeys(answered, 2))
     election.replies |= {node: PollReply(node, 2, 0, 0, "yes", True) for node in empty}
@@ -66,6 +68,11 @@ def test_a_restart_spares_one_keeper_only_if_two_disks_of_every_quorum_remain():
     assert not restart(["abcd"], "abc") and not restart(["abc"], "ab")
     assert not restart(["abcde", "abce"], "abcd")
     assert restart(["abcde", "abcd"], "abcd")
+
+
+def test_a_site_that_may_lose_two_disks_spares_nobody():
+    assert not restart(["abcde"], "abcd", copies=3)
+    assert not restart(["abcde"], "abcd", zones=dict(zip("abcde", "xxyyz", strict=True)))
 
 
 @pytest.mark.parametrize("spoil", ["wipe", "roll_back"])

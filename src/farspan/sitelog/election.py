@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from farspan.placement import Placement
 from farspan.sitelog.journal import Journal
-from farspan.sitelog.keepers import MAX_KEEPERS, MIN_KEEPERS, spread_keepers
+from farspan.sitelog.keepers import MAX_KEEPERS, MIN_KEEPERS, is_strict, spread_keepers
 from farspan.sitelog.leadership import LARGE_SITE
 from farspan.sitelog.messages import PollReply, Roster
 
@@ -57,12 +57,15 @@ class Election:
         """Whether the other keepers know all that this one does, though one disk is old or empty.
 
         Four keepers are too few. The absent one may have removed another, unknown to the rest, and
-        then have won a term with the vote of the old disk alone.
+        then have won a term with the vote of the old disk alone. Five are too few where a zone or
+        a third copy allows two disks to be old.
         """
         rosters = [roster for roster in self._journal.open_rosters() if node in roster.keepers]
         empty = {name for name, reply in self.replies.items() if reply.empty}
         return all(
-            len(roster.keepers) >= MAX_KEEPERS and len(empty & roster.keepers.keys()) <= 1
+            len(roster.keepers) >= MAX_KEEPERS
+            and not is_strict(roster.placement)
+            and len(empty & roster.keepers.keys()) <= 1
             for roster in rosters
         )
 
