@@ -10,6 +10,9 @@ night beside `done/plays-DAY.csv` was not sealed.
 **Fix.** It saves an empty load `NIGHT@add`. Under the night's own id, the export would have been a correction, which
 later loads stop. A file in a subfolder that is named after another day is no sign.
 
+**A gap.** An independent review found that a second empty run forgot the op again, and that an empty night's record let its
+late export pass the check of its name. The op is now looked up first, and only a night with rows is exempt.
+
 **Test.** `tests/inputs/test_nightly.py`.
 
 **Cost.** `rows loads` lists the empty load.

@@ -218,3 +218,22 @@ def test_the_late_export_of_a_night_that_adds_is_added(site, tmp_path, day):
 @pytest.mark.parametrize("names", ["mon-14 tue-02", "week-52 week-01", "1231 0101", "fri mon"])
 def test_names_that_start_again_are_not_late(names):
     assert night_names.compare(*reversed(names.split())) < 0
+
+
+def test_a_night_that_is_found_empty_after_a_later_one_stays_late(site, tmp_path):
+    site.declare()
+    run_night(site, tmp_path, "jan-6", later := [("ann", "a", 6)])
+    assert not run_night(site, tmp_path, "jan-5")
+    with pytest.raises(Conflict, match="would replace newer rows"):
+        run_night(site, tmp_path, "jan-5", [("ann", "a", 5)])
+    site.check(later)
+
+
+@pytest.mark.parametrize("ops", [("add", None), (None, "add")])
+def test_no_empty_run_makes_a_night_forget_that_it_adds(site, tmp_path, ops):
+    site.declare()
+    site.load([("ann", "a", 1)])
+    for op in ops:
+        assert not run_night(site, tmp_path, "jan-5", op=op)
+    run_night(site, tmp_path, "jan-5", [("ann", "b", 1)])
+    site.check([("ann", "a", 1), ("ann", "b", 1)])

@@ -127,9 +127,15 @@ def _load_night(
     from farspan.client.rows import RowsClient
     from farspan.inputs import nights
     from farspan.inputs.files import shown
+    from farspan.rows.api import NO_LINES
 
     rows, files = RowsClient(connection), nights.place_of(folder, night)
     window_days, day = _persist(partial(rows.dataset, dataset)).window_days, nights.day_named(night)
+    adds = f"{night}@add"  # the id of an empty load, which says that a night without files adds
+    earlier = [] if options["op"] else _persist(partial(rows.loads, dataset, night))
+    undecided = not (options["op"] or any(each.content != NO_LINES for each in earlier))
+    if undecided and _persist(partial(rows.loads, dataset, adds)):
+        options["op"] = "add"
     ordered = not (window_days or options["any_day"] or options["op"] == "add")
     if not (window_days or options["day_column"]):
         options["as_of"] = nights.export_day(night) if ordered else nights.day_in(night)
@@ -138,11 +144,7 @@ def _load_night(
             options["any_day"] = True
     elif not options["day_column"]:
         options["day"] = day or night
-    nothing, adds, replay = (
-        partial(save_nothing, rows, dataset),
-        f"{night}@add",
-        bool(options["replay"]),
-    )
+    nothing, replay = partial(save_nothing, rows, dataset), bool(options["replay"])
     if _persist(partial(nights.is_empty, folder, night)):
         note(f"{shown(files)} has no files, so this site takes part with the rows that it has")
         if options["op"] == "add" and not options["day_column"]:  # so that a late export adds too
@@ -152,9 +154,8 @@ def _load_night(
         if ordered and not day:  # then only its place among the loads tells that an export is late
             _persist(partial(nothing, Run(load_id=night, replay=replay)))
         return None
-    if not (options["op"] or _persist(partial(rows.loads, dataset, night))):
-        # It is given even if an erasure is named after the night too.
-        options["op"] = "add" if _persist(partial(rows.loads, dataset, adds)) else "replace"
+    if not (options["op"] or earlier):
+        options["op"] = "replace"  # even if an erasure is named after the night too
     options |= {"load_id": night, "correct": True, "seal": night}
     attempt = partial(load, connection, dataset, [files], quiet, **options)
     if unknown_items:

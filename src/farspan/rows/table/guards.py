@@ -89,7 +89,10 @@ def keys_collide(dataset: str) -> Conflict:
 
 def check_night(ledger: Ledger, night: str) -> None:
     """Raise Conflict if the last night that a new one can be compared with is a later one."""
-    for load in () if night in ledger.committed else reversed(ledger.committed.values()):
+    own = ledger.committed.get(night)
+    if own and (own.rows or ledger.writers_of(None).last_us > own.time_us):
+        return  # the rules for corrections decide
+    for load in reversed(ledger.committed.values()):
         is_night = load.as_of in night_names.days_in(load.id)
         if load.rows and (ahead := night_names.compare(night, load.id, is_night)) is not None:
             mistyped = load.as_of and load.as_of > (ledger.newest_export or date.min)

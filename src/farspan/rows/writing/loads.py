@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows.api import OTHER_ROWS, HistoryRequest, Load, LoadRequest, id_of_day
+from farspan.rows.api import NO_LINES, OTHER_ROWS, HistoryRequest, Load, LoadRequest, id_of_day
 from farspan.rows.batch import Batch
 from farspan.rows.commands.batches import DropCorrected, When
 from farspan.rows.commands.beginning import BeginHistory, BeginLoad
@@ -44,6 +44,7 @@ class Loads:
         self, dataset: str, request: LoadRequest, generation: int | None, trial: bool
     ) -> Load:
         today = await self._intake.today.for_load(dataset, request.day)
+        request = replace(request, night=request.night and request.content != NO_LINES)
         await self._collisions.check_request(dataset, request)
         ticket, erasure = secrets.token_hex(8), ""
         if request.op == "erase":  # its batches' receipts keep its id, and no restore holds it up
