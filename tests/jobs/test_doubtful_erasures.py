@@ -7,7 +7,7 @@ import pytest
 from farspan.errors import BadInput, Conflict
 from tests.jobs.stage import COLUMNS, on_stage
 from tests.jobs.test_lost_erasures import DAY, lose, remembered, resume, told
-from tests.jobs.test_pasts import clean_up
+from tests.jobs.test_pasts import clean_up, declare
 from tests.support.site import eventually
 
 
@@ -105,3 +105,14 @@ async def test_an_erasure_from_a_file_may_be_repeated_without_an_id(stage):
     await stage.rows["b"].erase("d", ["u"], batch_id=f"load-{2:016}:0")
     assert (await readmit(stage)).found == 1
     await resume(stage)
+
+
+@on_stage()
+async def test_a_readmission_counts_anew_after_a_deleted_dataset_s_erasure_has(stage):
+    await stage.rows["b"].erase("d", ["u"], batch_id="old")
+    await clean_up(stage, "a")
+    await declare(stage, "a")
+    await readmit(stage)
+    await stage.rows["b"].erase("d", ["u"], batch_id="old")
+    await readmit(stage)
+    assert not await is_erased(stage)

@@ -98,6 +98,8 @@ async def order_of(
         await wait_at_most(site.host.log.until(lambda: not site.state.unasked), SETTLING_S)
         if not Replay(owed(site, name), []).knows(digest):
             site.state.check_caught_up()
+            if set(site.peers) <= set(site.state.recovery.recovering):
+                return Order([])  # no repeat has a note, so lacking one is no sign of a new request
     return Replay(owed(site, name), bars).order_of(readmission_id, digest, since_us)
 
 

@@ -74,9 +74,10 @@ def _anew(bars: list[Bar], readmission_id: str, deleted_us: int) -> tuple[str, l
     Returns its id among the bars, and the erasures that have followed its original.
     """
     first = next((bar for bar in bars if bar.from_day and bar.id == readmission_id), None)
-    if first and first.time_us <= deleted_us:
+    if first:
         earlier = {bar.id for bar in bars if bar.time_us < first.time_us and not bar.from_day}
-        if earlier & sent_anew(bars, deleted_us):
+        since = {bar.id for bar in bars if bar.time_us > first.time_us}
+        if earlier & since & sent_anew(bars, deleted_us):
             older = {(bar.id, bar.digest) for bar in bars if bar.time_us < first.time_us}
             later = (b for b in bars if not b.from_day and (b.id, b.digest) not in older)
             return f"{readmission_id}@{deleted_us:x}", [Rival(bar, "newer") for bar in later]
