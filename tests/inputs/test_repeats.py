@@ -2,6 +2,7 @@
 
 from contextlib import contextmanager
 from fractions import Fraction
+from unittest.mock import Mock
 
 import numpy as np
 import pyarrow as pa
@@ -175,3 +176,17 @@ def test_an_addition_that_a_late_export_has_replaced_can_be_added_again(site):
     site.load([("ann", "b", 1)], as_of=YESTERDAY, any_day=True)
     site.load([("ann", "a", 1)], op="add", load_id="monday-again", as_of=TODAY)
     site.check([("ann", "a", 1), ("ann", "b", 1)])
+
+
+def test_a_correction_s_rerun_ends_no_job_whose_file_is_only_out_of_reach(site, monkeypatch):
+    site.declare()
+    site.load(OTHER, load_id="night")
+    cut = site.cut()
+    site.load(LINES, load_id="night", correct=True)
+    (load,) = site.ledger.committed.values()
+    with monkeypatch.context() as patch:
+        loads, log = site.service._loads, site.service.host.log
+        patch.setattr(loads, "_host", Mock(log=Mock(live=list, members=log.members)))
+        site.call(loads._with_lost("d", [load], trial=False))
+    site.sync()
+    site.check(OTHER, cut)

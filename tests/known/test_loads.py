@@ -5,8 +5,10 @@ A test may fail only by the error that its mark names. Any other is another faul
 
 import pytest
 
+from farspan.errors import Conflict
 from tests.inputs.conftest import services, site  # noqa: F401
 from tests.inputs.site import TODAY, YESTERDAY
+from tests.inputs.test_repeats import AMOUNTS, amounts, earlier_release
 from tests.rows.support import hash_of
 
 # ruff: noqa: F811
@@ -26,3 +28,30 @@ def test_a_readmission_brings_back_no_line_from_before_the_erasure(site):
     if site.rows() == {hash_of("ann"): {0: 1, 1: 1}}:
         pytest.fail("the erased line is back")
     site.check([new])
+
+
+@known("it is the same request as a second, equal hour")
+def test_a_day_s_lines_that_are_added_again_under_a_new_id_are_refused(site):
+    site.declare(TODAY)
+    site.load([("ann", "a", 1)], op="add", load_id="monday", day=TODAY)
+    with pytest.raises(Conflict):
+        site.load([("ann", "a", 1)], op="add", load_id="monday-again", day=TODAY)
+
+
+@known("only the digest of its sums in their first order is stored", raises=Conflict)
+def test_an_earlier_release_s_batch_is_known_in_another_order(site, monkeypatch):
+    site.declare()
+    for name, first, again in ("b", AMOUNTS, sorted(AMOUNTS)), ("c", sorted(AMOUNTS), AMOUNTS):
+        with earlier_release(monkeypatch):
+            site.client.put("d", name, amounts(first))
+        site.client.put("d", name, amounts(again))
+
+
+@known("its digest cannot tell other lines from another order")
+def test_a_swap_is_noticed_in_an_earlier_release_s_load_that_sums_fractions(site, monkeypatch):
+    sums = [("ann", "a", value) for value in AMOUNTS]
+    site.declare()
+    with earlier_release(monkeypatch):
+        site.load([("a", "b", 1), *sums], load_id="night")
+    with pytest.raises(Conflict):
+        site.load([("b", "a", 1), *sums], load_id="night")

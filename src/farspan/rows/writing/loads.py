@@ -17,13 +17,14 @@ from farspan.rows.commands.large_erasures import CommitErasure
 from farspan.rows.commands.loads import CommitHistory, CommitLoad, DropIdleLoads, StageBatch, find
 from farspan.rows.reading.shards import Shards
 from farspan.rows.segments import segment
-from farspan.rows.state import OpenLoad
+from farspan.rows.state import FOREVER_US, OpenLoad
 from farspan.rows.storage.store import Store
-from farspan.rows.table import losses
+from farspan.rows.table import losses, retention
 from farspan.rows.timing import Timing
 from farspan.rows.writing.collisions import Collisions
 from farspan.rows.writing.erasing import Erasing
 from farspan.rows.writing.intake import ATTEMPTS, Buckets, Intake, Sifter, crowded
+from farspan.specs import Cut
 
 LISTED_LOADS = 10_000
 
@@ -191,7 +192,11 @@ class Loads:
         wanted = {(each.load, each.buckets[0]) for each in losses.to_send(state, ledger, lost)[0]}
         own = {load.time_us for load in loads}
         groups = (e for e in losses.needless(state, ledger, lost) if e.corrected_us in own)
-        if not trial and (files := [file for group in groups for file in group.files]):
+        files = [file for group in groups for file in group.files]
+        # One whose nodes are only down stays for the earlier cuts, unless it holds up new ones.
+        gone = losses.unreadable(state, files, self._host.log.members())
+        read = retention.segments_of(ledger, Cut(dataset, 0, FOREVER_US, 0)) if files else {}
+        if not trial and (files := [file for file in files if file in gone or file in read]):
             await self._store.table.propose(DropCorrected(dataset, files))
 
         def missing(load: Load) -> list[int]:
