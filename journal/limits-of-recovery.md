@@ -41,3 +41,11 @@ It sees the same silence when the other nodes are down, and pinned reads must go
 ## A restored site that is cut off has no "latest"
 
 Its readers may have had a later version, or there may have been none. "Latest" must not go back, so it answers `NotReady`, and serves versions by number. The manual says so where it promises reads during a cut.
+
+## Two leftovers of upgrading from 0.4.0 or earlier
+
+A site that missed an old deletion records a loss. Those releases asked for no agreement, so nothing shows whether its rows were meant for the deleted dataset or the next. One `site resume` ends it.
+
+An unfinished addition that other loads have followed cannot be run again. We tried retiring its stamp regardless, with a later addition to the same user and to another.
+Before compaction, both results were right. After it, one lost an older entry, and the other counted a line twice.
+So only the hours before the first compaction could be saved. That is possible, but not built, and the rerun is still refused with the way on.
