@@ -184,6 +184,7 @@ def test_a_node_whose_certificate_is_revoked_is_told_the_remedy(site):
     site.wait_until(lambda: "`farspan node check` for n1" in " ".join(health()[1].split()))
     code, said = site.run("node", "check", site.config, "eu", "n1", "--json")
     assert code and "certificate is revoked" in said and "credentials renew" in said
+    assert "another program" not in said
     site.json("credentials", "renew", site.config, "eu", "n1")
     site.wait_until(lambda: health()[0] == 0)
 

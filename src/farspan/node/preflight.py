@@ -141,7 +141,8 @@ def _is_free(address: str) -> bool:
 def _port(config: NodeConfig) -> Finding:
     if _is_free(config.listen):
         return "ok", f"{config.listen} is free"
-    if _reach(Identity(config), config.site, config.node, config.address)[0] == "failed":
+    verdict, words = _reach(Identity(config), config.site, config.node, config.address)
+    if verdict == "failed" and IS_REVOKED not in words:
         return "failed", f"another program listens on {config.listen}"
     return "ok", f"this node is already serving on {config.listen}"
 
