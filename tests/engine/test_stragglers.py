@@ -1,5 +1,7 @@
 """Work goes round a cut between workers, a disk that hangs and a slow node. The bits stay."""
 
+import os
+import signal
 import threading
 
 import pytest
@@ -52,26 +54,36 @@ def test_work_goes_round_a_disk_that_hangs_and_the_trace_adds_up(sites, role):
         assert sum(phase.critical_path_s.values()) == pytest.approx(phase.wall_s, rel=0.1, abs=0.1)
 
 
-def test_a_process_that_keeps_stalling_is_named_and_changes_no_bit(sites):
+@pytest.mark.parametrize(
+    ("stopped_s", "running_s", "said"), [(2.4, 0.6, "is slow: it stalls"), (0.08, 0.01, "is slow")]
+)
+def test_a_process_that_keeps_stopping_is_named_and_changes_no_bit(
+    sites, stopped_s, running_s, said
+):
+    """Short stops make it slower than its peers, however little of the machine those get."""
     run, usual = small_run(sites)
     node, other = workers(sites)
-    ended = threading.Event()
+    ended, pid = threading.Event(), sites.state(SITE, node).pid
 
     def stutter():
         while not ended.is_set():
-            sites.pause(SITE, node)
-            ended.wait(2.4)
-            sites.resume(SITE, node)
-            ended.wait(0.6)
+            os.kill(pid, signal.SIGSTOP)
+            ended.wait(stopped_s)
+            os.kill(pid, signal.SIGCONT)
+            ended.wait(running_s)
 
     def causes():
         address = sites.address(SITE, other)
         status = sites.connect(SITE).call("GET", "/v1/status", SiteStatus, address=address)
         return " ".join(problem.cause for problem in status.problems)
 
+    def named_after_a_job():
+        assert same_bits(run.fit(), usual)
+        return f"node {node} {said}" in causes()
+
     (fault := threading.Thread(target=stutter)).start()
     try:
-        until(lambda: f"node {node} is slow: it stalls" in causes())
+        until(named_after_a_job)
         assert same_bits(run.fit(), usual)
     finally:
         ended.set()
