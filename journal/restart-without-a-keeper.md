@@ -17,7 +17,8 @@ The absent node stays in the new roster, so quorums still meet, and the leader t
 **Four keepers still wait,** though their quorum is three too. The absent one may have logged the removal of another, unknown to the rest. It could then win a term with one further vote, and that voter's disk may be the old one.
 The restart might pick a lower term, and the absent log would later outrank newer entries. Two absent keepers of five, as when a zone stays down, are the case of three keepers again.
 
-**So does a site that may lose two disks,** for its zones or its third copy. The first rule spared a keeper there too. An independent test on real nodes then lost an acknowledged load, when two of its three disks came back old and the third was 20 s late.
+**So does a site that may lose two disks,** for its zones or its third copy. The first rule spared a keeper there too. An independent test on real nodes then lost an acknowledged load, when two of its three disks came back old and the third was 20 s late. If the power went right after the receipt, no site noticed.
+The same test saw that a failed vote let the next one skip the 5 s wait. Each now has its own.
 
 **Cost.** A fifth keeper that is over 5 s late is not heard. If two of the other four have old disks, which is beyond the promise, its newer entries are now lost where the wait would have saved them.
 

@@ -1,14 +1,17 @@
 """Four of five keepers restart a site, and lose nothing though one has an old or empty disk."""
 
+from random import Random
+
 import pytest
 
 from farspan.client.connection import url
 from farspan.client.operator import OperatorClient
 from farspan.node.api import Revocation, Revoke
 from farspan.sim.federation import Federation
+from farspan.sitelog.core import Core
 from farspan.sitelog.journal import Journal, origin
 from farspan.sitelog.keepers import first_roster
-from farspan.sitelog.messages import PollReply, Record, Roster
+from farspan.sitelog.messages import AskVote, Poll, PollReply, Record, Roster
 from tests.sitelog.simulation import Simulation
 from tests.sitelog.test_rules import poll
 from tests.support.waiting import until
@@ -73,6 +76,22 @@ def test_a_restart_spares_one_keeper_only_if_two_disks_of_every_quorum_remain():
 def test_a_site_that_may_lose_two_disks_spares_nobody():
     assert not restart(["abcde"], "abcd", copies=3)
     assert not restart(["abcde"], "abcd", zones=dict(zip("abcde", "xxyyz", strict=True)))
+
+
+def test_each_vote_without_a_keeper_follows_its_own_wait():
+    journal, votes_s = Journal(origin(first_roster(ADDRESSES))), {}
+    journal.append(Record(1, 1, roster=Roster(ADDRESSES, dict.fromkeys(ADDRESSES, 1))))
+    journal.commit_to(1)
+    core = Core("a", 2, journal, Random(0), lambda: 0)
+    for tick in range(300):
+        core.elapse(0.1)
+        for node, sent in core.flush():
+            if isinstance(sent, Poll) and node != "e":
+                core.receive(PollReply(node, 2, 1, sent.nonce, "yes", False))
+            elif isinstance(sent, AskVote):
+                votes_s.setdefault(sent.term, tick / 10)
+    first_s, second_s, *_ = votes_s.values()
+    assert min(first_s, second_s - first_s) >= Core.members_grace_s
 
 
 @pytest.mark.parametrize("spoil", ["wipe", "roll_back"])

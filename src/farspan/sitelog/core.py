@@ -335,7 +335,7 @@ class Core:
     def _call_vote(self, election: Election, above_term: int) -> None:
         count = (above_term >> TERM_TAG_BITS) + 1
         self._enter(count << TERM_TAG_BITS | self._random.getrandbits(TERM_TAG_BITS))
-        self.election = election
+        self.election, self._restartable_s = election, None
         election.voting = True
         election.began_s = election.ask_at_s = self._stand_at_s = self._now_s
 
