@@ -5,12 +5,47 @@ import asyncio
 import pytest
 import uvloop
 
-from farspan.border import rate, widening
+from farspan.border import channel, rate, widening
+from farspan.border.frames import Data
 from farspan.sim.wan import Wan
 from tests.border.world import collect, names, publish, world
 from tests.support.site import eventually
 
 WAN = Wan(mbit_s=400, min_round_trip_ms=50, max_round_trip_ms=50)
+
+
+class Gate:
+    """Holds a queue's last frame while the sender prepares its next batch.
+
+    Otherwise each batch of a busy machine is a burst of its own, too short to be measured.
+    A sender that does not yet have room for that batch is not waited for.
+    """
+
+    def __init__(self, monkeypatch):
+        self.messages_due = 0
+        send, take = channel.Channel.send, channel.Channel._take
+
+        def counted(end, packet, *args, **options):
+            self.messages_due -= isinstance(packet, Data)
+            send(end, packet, *args, **options)
+
+        def gated(end, number):
+            preparing = self.messages_due > 0 and end._queued_bytes <= channel.QUEUED_BYTES
+            last = len(end._bulk) == 1 and not end._urgent
+            return None if preparing and last else take(end, number)
+
+        monkeypatch.setattr(channel.Channel, "send", counted)
+        monkeypatch.setattr(channel.Channel, "_take", gated)
+
+
+def knows_its_round_trip(link, job) -> bool:
+    """Pings if not. Bursts are measured in round trips, so one late pong makes them all short."""
+    if direct := link._direct():
+        if direct.samples and 1000 * direct.round_trip_s < 1.5 * WAN.max_round_trip_ms:
+            return True
+        direct.must_ping = True
+    link.warm(job)
+    return False
 
 
 @pytest.mark.parametrize(
@@ -27,6 +62,7 @@ def test_bulk_is_spread_over_streams_and_survives_the_loss_of_one(
     monkeypatch.setattr(widening, "WINDOW_BYTES", 0)
     monkeypatch.setattr(rate, "WINDOW_S", 0.05)
     monkeypatch.setattr("farspan.border.streams.LOOK_S", 0.2)
+    gate = Gate(monkeypatch)
 
     async def scenario():
         async with world(tmp_path, wan=WAN) as w:
@@ -42,10 +78,12 @@ def test_bulk_is_spread_over_streams_and_survives_the_loss_of_one(
                 """All is ready first, or on a busy machine the sender would set the pace."""
                 which = names("a", 40, round_)
                 await publish(a, which, 300_000, "b")
+                gate.messages_due = len(which)
                 await collect(b, which, 300_000)
 
             await fill_the_link(1)
             streams = link._direct().channel.streams
+            await eventually(lambda: knows_its_round_trip(link, b.job))
             for round_ in range(2, 10):  # with BBR, each stream needs a new measure of the speed
                 if link._direct().streams_tried < fewest:
                     await fill_the_link(round_)
