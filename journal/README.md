@@ -479,5 +479,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [The row bound can cost ordinary rows over 0.2%](bug-the-row-bound-s-own-cost.md)
 - [A revoked node got the wrong advice](bug-a-revoked-node-got-wrong-advice.md)
 - [Readers of a scratch file shared one writable copy](bug-shared-scratch-was-writable.md)
+- [The campaign waited for a job that it had not submitted again](bug-campaign-ended-on-a-spent-budget.md)
+- [The test of streams needed a fast sender](bug-streams-test-on-a-busy-machine.md)
 
 </details>

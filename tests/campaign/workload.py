@@ -331,8 +331,8 @@ class Workload:
 
     def wave(
         self, plans: Sequence[tuple[str, JobRequest, float | None]], jobs: list[str] | None = None
-    ) -> bool:
-        """Run jobs together. Returns whether one found a budget used up, which is then renewed."""
+    ) -> set[str]:
+        """Run jobs together. Returns the models that found a budget used up, and renews it."""
         count = self._count_link_bytes
         with self._record.during(Wave(jobs=jobs or [self._job_id() for _ in plans])) as wave:
             before = count() if count else 0
@@ -340,9 +340,9 @@ class Workload:
                 list(pool.map(self._run_job, wave.jobs, *zip(*plans, strict=True)))
             wave.link_bytes = count() - before if count else None
         polls = (poll for poll in self._record.of(Poll) if poll.job in wave.jobs and poll.status)
-        if used_up := any(NO_ROOM in (poll.status.reason or "") for poll in polls):
+        if refused := {p.status.request.model for p in polls if NO_ROOM in (p.status.reason or "")}:
             self.renew_budgets()
-        return used_up
+        return refused
 
     def _run_job(self, job: str, site: str, request: JobRequest, cancel_s: float | None) -> None:
         self._begun_s.setdefault(job, time.monotonic())
@@ -466,10 +466,17 @@ class Workload:
 
     # After the faults
 
+    def run_every_model(self) -> None:
+        """Lost sites pay for jobs that they forgot, so the budget may have to be renewed, once."""
+        site = self.members[-1]
+        plans = {m.name: (site, JobRequest(model=m.name), None) for m in self.setup.models}
+        if refused := self.wave(list(plans.values())):
+            self.wave([plans[model] for model in sorted(refused)])
+
     def _settle(self) -> None:
         for site in self.members:
             self._load_one(site)
-        self.wave([(self.members[-1], JobRequest(model=m.name), None) for m in self.setup.models])
+        self.run_every_model()
         patient = Client(Connection(self.clients[self.members[-1]].connection.profile))
         self._insist(self.members[-1], "a dry run", partial(self._plan, patient))
         with ThreadPoolExecutor(RECALLS_AT_ONCE) as pool:
