@@ -14,6 +14,9 @@ The site's last loss cost it 1.36 more than the site that was never lost, which 
 **Fix.** A last job that is refused for the budget is submitted once more after the renewal, as the campaign's nights already are. No other refusal is tried again.
 The time to heal and the validators are unchanged. They still require that other jobs account for every such refusal, and that every site gets a version of every model.
 
-**Test.** `tests/campaign/test_spent_budget.py` forces the refusal, with scripted answers in place of sites. Spending a real budget took minutes on a busy machine.
+**Test.** `tests/campaign/test_spent_budget.py` forces the refusal, with scripted answers in place of sites.
+It was also checked once at two sites of real nodes, which took 160 s. After 14 cold jobs, two models' first jobs were refused, and both committed after one renewal.
 
 **Cost.** None to the product.
+
+**Still open.** The campaign's setup and its first six jobs share one limit of 120 s. They took 57 s in one CI run and 116 s in this one. On a still busier machine they passed the limit, which shows as "never came to progress of" the sixth job.
