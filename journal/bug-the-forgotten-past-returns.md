@@ -29,3 +29,9 @@ It also takes all of its steps before the first missing one for old. That covers
 The settled notes therefore must stay, and grow by about 100 bytes for each erasure and repeat, as the erased keys do.
 
 **Test.** `test_repeating_the_records_in_their_order_is_enough_after_every_loss` in `tests/jobs/test_erasure_order.py`, where it replaces all witnesses.
+
+## An old backup's latest version stayed at one site
+
+The campaign found this too (`--steps 8 --seed 29 --policy private`). The other sites wanted that version as the restored site's latest, saw that they had a newer one, and struck it off the list of second copies as well. It now stays on that list.
+
+**Test.** `test_the_latest_version_of_an_old_backup_gets_a_second_copy`.

@@ -6,11 +6,13 @@ import pytest
 
 from farspan.client.audit import AuditClient
 from farspan.errors import Conflict, NotReady
-from farspan.jobs.commands import CheckMark
+from farspan.jobs import repair
+from farspan.jobs.catch_up import CatchingUp
+from farspan.jobs.commands import Ask, CheckMark, Fetched
 from farspan.jobs.site import SiteServices
 from farspan.jobs.statements import Statements
 from tests.backup.staged import backups, resume, wipe
-from tests.backup.test_joining import add_c, found_without_c
+from tests.backup.test_joining import add_c, found_without_c, kept
 from tests.backup.test_recovery import lose_all
 from tests.jobs.stage import on_stage
 from tests.jobs.test_lost_erasures import remembered
@@ -155,3 +157,33 @@ async def test_a_wiped_site_that_takes_itself_for_new_gets_nothing_back(
     await eventually(lambda: stage.table("c").history.open_loss() and not stage.table("c").unasked)
     assert stage.spent("c") >= spent - 1e-9 > 0
     assert witnesses == "credulous" or stage.spent("c") == pytest.approx(spent)
+
+
+@on_stage()
+async def test_the_latest_version_of_an_old_backup_gets_a_second_copy(stage, store, monkeypatch):
+    await commit_and_close(stage, "j1")
+    await backups(stage, "c").back_up(store)
+    await commit_and_close(stage, "j2")
+    fetch_spare, sparing = CatchingUp._fetch_spare, []
+
+    def skipped_at_first(self, *version):
+        return fetch_spare(self, *version) if sparing else self._site.propose(Fetched(*version))
+
+    monkeypatch.setattr(CatchingUp, "_fetch_spare", skipped_at_first)
+    for site in "ab":
+        await wipe(stage, site)
+        await resume(stage, site)
+    await wipe(stage, "c")
+    await eventually(
+        lambda: not any(stage.table(s).unasked or stage.table(s).wanted for s in "abc")
+    )
+    assert kept(stage, "a") == kept(stage, "b") == [2]
+    sparing.append(copy := repair.copy_version)
+
+    async def not_at_c(site, *version):  # so that version 1 stays its latest
+        await (asyncio.Event().wait() if site.name == "c" else copy(site, *version))
+
+    monkeypatch.setattr(repair, "copy_version", not_at_c)
+    await backups(stage, "c").restore(store)
+    await stage.services("a").jobs.site.propose(Ask(["c"]))
+    await eventually(lambda: kept(stage, "a") == [1, 2])

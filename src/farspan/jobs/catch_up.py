@@ -219,7 +219,7 @@ class CatchingUp:
                 await repair.copy_version(site, model, version.number, version.job)
         except repair.Nowhere:  # it was retired meanwhile, so a later one is the latest
             await site.propose(Ask(site.peers))
-        await site.propose(Fetched(model, version))
+        await site.propose(Fetched(model, version, offered=True))
 
     def _kept_once(self) -> list[tuple[str, VersionName]]:
         """Readers still get older versions, so two sites must have them. The latest go first."""

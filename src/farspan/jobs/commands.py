@@ -305,6 +305,7 @@ class Fetched(Struct, tag=True):
 
     model: str
     version: VersionName
+    offered: bool = False  # it stays so, since an outdated latest version may need a second copy
 
 
 class _OnJob(Struct, tag=True):

@@ -173,10 +173,10 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             _recollect(state, directives, corrects)
         case HoldChoices(peer, choices):
             state.held_choices[peer] = choices
-        case Fetched(model, version):
+        case Fetched(model, version, offered):
             if state.wanted.get(model) == version:
                 del state.wanted[model]
-            for peer, kept in state.offered.get(model, {}).items():
+            for peer, kept in () if offered else state.offered.get(model, {}).items():
                 state.offered[model][peer] = [other for other in kept if other != version]
         case Spare(leaving):
             state.leaving = sorted({*state.leaving, *leaving})
