@@ -230,9 +230,14 @@ async def test_a_chosen_version_that_is_lost_with_its_site_holds_up_no_job(stage
         assert "no site has it" in str(refusal)
 
 
+@pytest.mark.parametrize("again", [False, True])
 @on_stage()
-async def test_a_forgotten_backup_shows_a_restore_that_nothing_else_does(stage, store, by_snapshot):  # noqa: F811
+async def test_a_forgotten_backup_shows_an_unnoticed_restore(stage, store, again, by_snapshot):  # noqa: F811
     await backups(stage, "b").back_up(store)
+    if again:
+        await wipe(stage, "b")
+        await backups(stage, "b").restore(store)
+        await resume(stage, "b")
     await asyncio.gather(*map(stage.stop, "ac"))
     await stage.back_up("b")
     await stage.put("b", "monday")

@@ -134,8 +134,12 @@ class Making:
             return
         earlier_us = max((each for each in own.begun_us if each <= newest.log_us), default=0)
         too_old = not earlier_us and len(own.begun_us) == KEPT_TIMES
-        if earlier_us != newest.log_us and not too_old:  # a loss since then makes this do nothing
-            await services.propose(Restored(services.name, services.peers, earlier_us or 1, True))
+        history = services.state.history
+        lost_us = max([history.restored_us, *(x.found_us for x in history.losses if not x.dataset)])
+        if (known_us := max(earlier_us, lost_us, 1)) < newest.log_us and not too_old:
+            await services.propose(Restored(services.name, services.peers, known_us, True))
+            # The lost past's clocks may have been ahead, and it must open no second loss.
+            await self._site.table.propose(NoteBackup(own.secret, begun_us=newest.log_us))
 
     def _check_hides_none(self, newest: Head | None) -> None:
         """The backup of a site that has lost its past would become the one that a restore takes."""
