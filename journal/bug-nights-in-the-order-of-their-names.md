@@ -11,7 +11,8 @@ latest date in each decides, and then, in names of one shape, their months, numb
 would have been shorter, but would have stopped programs that work.
 
 **A regression.** An independent review found `week-01` refused after `week-52`, and `1pm` after `12pm`. A number without
-a date or a month may now start again: it is late only if it is at most a third below the last.
+a date or a month may now start again: it does if it falls to a seventh of the last. My first rule, a fall by a third, let `night-1`
+replace `night-4`, and it ranked weekdays above numbers.
 
 **Test.** `tests/inputs/test_nightly.py`.
 

@@ -10,6 +10,7 @@ YEAR_FIRST = YEAR + r"(?:(\d\d)(\d\d)|[-_.](\d\d?)[-_.](\d\d?))"
 MONTHS = "january february march april may june july august september october november december"
 WEEKDAYS = "monday tuesday wednesday thursday friday saturday sunday"
 MONTH, WEEKDAY, NUMBER = "M", "W", "N"
+_RANKS = {MONTH: 0, NUMBER: 1, WEEKDAY: 2}  # the order in which they decide
 
 
 class _Part(NamedTuple):
@@ -40,14 +41,14 @@ def compare(night: str, other: str, is_night: bool = True) -> int | None:
     if not alike:
         return None
     wraps = not days and all(part.kind != MONTH for part in own)
-    pairs = sorted(zip(own, its, strict=True), key=lambda pair: pair[0].kind != MONTH)
+    pairs = sorted(zip(own, its, strict=True), key=lambda pair: _RANKS.get(pair[0].kind, 1))
     for (kind, place), (_, its_place) in pairs:
         if place == its_place:
             continue
-        if kind == NUMBER and (place > its_place or not wraps):
-            return its_place - place
-        # A bare number may start again, as those of weeks do, so it may be its cycle's last.
-        return _ahead(place, its_place, 12 if kind == MONTH else max(7, its_place + 1))
+        if kind != NUMBER:
+            return _ahead(place, its_place, 12 if kind == MONTH else 7)
+        # A bare number may start again, and the shortest such cycle falls from 7 to 1.
+        return -1 if wraps and 7 * max(place, 1) <= its_place else its_place - place
     return 0
 
 
