@@ -139,6 +139,10 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A plan spent more than a twentieth of the budget](bug-plan-overspent.md)
 - [Nights missed steady tastes that outlasted the leaders](bug-steady-tastes-were-not-priced.md)
 - [Checking a private result for what its solver cannot see](checking-the-result.md)
+- [Heavy users got private nights refused](bug-heavy-users-stopped-the-nights.md)
+- [`mean_noise` allowed for rows that were not there](bug-mean-noise-was-vague.md)
+- [A hopeless job published noise as its variances](bug-noise-was-published-as-variances.md)
+- [One far row went unpriced, and nights forgot several](bug-one-far-row-went-unpriced.md)
 
 </details>
 

@@ -23,7 +23,8 @@ FIRST_BREADTH = 128
 
 # No data can raise these. journal/bug-crawlers-published-a-row.md has what lower ones cost.
 MOST_BREADTH = 4096  # a whole row's mu squared, over the exposure that is paid for it
-MINORITY_BREADTH = 256  # the same, of a pass, unless most rows have dozens of entries
+MINORITY_BREADTH = 256  # the same, of a pass, unless broader rows have many of the entries
+MOST_JOB_MU_SQUARED = 1550  # an epsilon of just under 1,000: of a job in which most rows are short
 MOST_MU_SQUARED = 45  # of one sum that is not divided by item
 MOST_GRAM_MU_SQUARED = 20  # the same, of one whose eigenvectors may be published
 

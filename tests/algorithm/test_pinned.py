@@ -28,11 +28,11 @@ from tests.engine.harness import Run
 PINNED = {  # cold, then warm
     "crowded": ["0c0bedf6a6d48a03", "5e1d26462c26d98d"],
     "crowded binary": ["f4f20ae83799fd09", "7f2050b8be7904ab"],
-    "crowded private": ["3f3b37bb2789b6c2", "258e805a353f072a"],
+    "crowded private": ["d6b850f013e03d48", "04482e1aa10c8389"],
     "thin": ["e3cae247b5eef22d", "90fdcb2d2f687cc6"],
-    "thin private": ["bf62c94c5e6d3ceb", "3ae13d046a32a3fb"],
+    "thin private": ["f6e0bb010259f9ee", "79be125cc247abe9"],
     "thin wide": ["681295b0c6a13115", "0770e7e351f43329"],
-    "thin wide private": ["91eb6cafbee73d21", "f3f7981c3b51b180"],
+    "thin wide private": ["e947684a20fcbc98", "096037948d498c6c"],
 }
 NEW_ROWS = 60
 SETTINGS = SolverSettings(max_privacy_cost=1)

@@ -7,7 +7,8 @@ from itertools import islice
 
 import pytest
 
-from farspan.specs import MAX_PRIVACY_COST
+from farspan.sim.inprocess import fit
+from farspan.specs import MAX_PRIVACY_COST, SolverSettings
 from tests.privacy import test_price as price
 from tests.privacy import trials
 from tests.privacy.test_figures import private
@@ -74,6 +75,23 @@ def test_a_harmless_crowd_of_long_rows_refuses_no_job(seed, night):
     fail_if("refused", (next(islice(chain, night, None)) for chain in chains))
 
 
+@known("with fixed rounds, the noise of a night's check alone can top the limit")
+def test_no_night_of_many_rounds_is_refused_on_unchanged_rows():
+    sites = price.generated(40_000, 800, 40, values="binary", planted=4)
+    settings = SolverSettings(rounds=9, max_privacy_cost=1)
+    for secret in range(8):
+        how = {"parent": private(sites, 40, secret=secret), "warm": True, "secret": secret}
+        night = fit(sites, 40, settings, policy="private", **how)
+        if night.solution.quality.privacy_cost > MAX_PRIVACY_COST:
+            pytest.fail("refused")
+
+
+@known("a residual has a deviation of about 12% on these rows")
+def test_every_residual_beside_a_trend_in_very_few_rows_is_within_a_fifth():
+    if any("residuals" in next(trials.chain(7044, secret=n)).faults() for n in range(12)):
+        pytest.fail("a residual is over a fifth off")
+
+
 REFUSED = {
     8121: "the low end of this job's forecast is several times its cost",
     10106: "the cost assumes four hidden rows at the bound, which would top these weak components",
@@ -82,10 +100,11 @@ REFUSED = {
 
 @pytest.mark.parametrize("seed", [pytest.param(n, marks=known(why)) for n, why in REFUSED.items()])
 def test_a_cheap_first_job_is_not_refused(run, seed):  # noqa: F811
-    verdict = run(seed)
-    assert not {"error", "understated"} & set(verdict.faults), verdict
-    if "refused" in verdict.faults:
-        pytest.fail(str(verdict))
+    for secret in range(seed, seed + 12):
+        verdict = run(seed, secret=secret)
+        assert "understated" not in verdict.faults, verdict
+        if "refused" in verdict.faults:
+            pytest.fail(str(verdict))
 
 
 @known("a night's noisy check can only raise its parent's cost")

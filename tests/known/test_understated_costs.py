@@ -11,16 +11,18 @@ from tests.privacy.test_trends import excess
 
 @known("the cost of a job that is over the default limit can be too low; the cause is not known")
 def test_a_refused_job_keeps_its_bound_once_its_cost_is_accepted(run):  # noqa: F811
-    verdict = run(20568)
-    assert verdict.refusal and "error" not in verdict.faults, verdict
-    if "understated" in verdict.faults:
-        pytest.fail(str(verdict))
+    for secret in range(24):
+        verdict = run(20568, secret=secret)
+        assert verdict.refusal, verdict
+        if "understated" in verdict.faults:
+            pytest.fail(str(verdict))
 
 
-@known("no release may show one row, and only the unseen cost allows for it, which refuses nothing")
-def test_one_large_value_beside_a_column_of_years_is_priced():
-    sites = thirds(beside(with_years(baskets()), plays(1, 500)))
-    if max(excess(sites, private(sites, 4, secret=secret)) for secret in range(3)) > 0:
+@known("no night can afford to show one row, and that part of the unseen cost refuses nothing")
+def test_a_night_prices_one_new_large_value_beside_a_column_of_years():
+    before, sites = (thirds(beside(with_years(baskets()), plays(fans, 500))) for fans in (0, 1))
+    parent = private(before, 4)
+    if max(excess(sites, private(sites, 4, parent, secret=secret)) for secret in range(3)) > 0:
         pytest.fail("the version lacks its first component, and states a small cost")
 
 

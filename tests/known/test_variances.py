@@ -5,6 +5,7 @@ from itertools import product
 import pytest
 
 from tests.known.test_overstated_costs import known
+from tests.privacy.test_check import has_false_variances
 from tests.privacy.test_figures import private
 from tests.privacy.test_variances import (
     smooth_and_spiky,
@@ -22,6 +23,12 @@ def test_every_night_keeps_the_variances_that_lie_in_ten_rows():
             night = private(sites, 12, parent, row_bound=100.0, secret=secret)
             if (worst := smooth_and_spiky(sites, night)[1].max(initial=0)) >= 0.3:
                 pytest.fail(f"with seed {seed} and secret {secret}, a variance is {worst:.0%} off")
+
+
+@known("the passes' values can be as noisy as the variances, and then prove nothing")
+def test_no_hopeless_job_publishes_noise_as_its_variances():
+    if any(map(has_false_variances, range(24))):
+        pytest.fail("a variance is off by over a factor of two")
 
 
 @known("a night's caps cut an eighth of that variance, and some nights believe the fall")

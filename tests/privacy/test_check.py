@@ -13,6 +13,7 @@ from farspan.errors import Refused
 from farspan.report.exact import bounded
 from farspan.sim.inprocess import fit
 from farspan.specs import Allowance
+from tests.algorithm import sweep
 from tests.algorithm.tables import beside
 from tests.privacy import trials
 from tests.privacy.test_figures import private, thirds
@@ -49,9 +50,33 @@ def test_their_refusal_names_the_column_and_its_remedy_works():
     assert excess(sites, fit(sites, 4, policy="private")) <= 0
 
 
-def test_one_such_value_cannot_be_seen_and_so_is_within_the_unseen_cost():
-    result = private(sites := thirds(beside(with_years(baskets()), plays(1, 500))), 4)
-    assert excess(sites, result) <= result.solution.quality.unseen_cost
+@pytest.mark.parametrize("secret", range(3))
+def test_one_such_value_is_priced_by_a_first_job_and_by_its_nights(secret):
+    sites, result = thirds(beside(with_years(baskets()), plays(1, 500))), None
+    for allowance in None, None, NOTHING_SPARE:
+        result = private(sites, 4, result, secret=secret, allowance=allowance)
+        assert excess(sites, result) <= 0
+
+
+def test_a_first_job_rules_such_a_value_out_and_a_night_allows_for_a_new_one():
+    before, sites = (thirds(beside(with_years(baskets()), plays(fans, 500))) for fans in (0, 1))
+    night = private(sites, 4, first := private(before, 4))
+    assert first.solution.quality.unseen_cost < 0.01 and first.solution.quality.mean_noise < 0.01
+    assert excess(sites, night) <= night.solution.quality.unseen_cost
+
+
+def has_false_variances(secret):
+    """Of a job in which noise drowns every item."""
+    _, (sites, *_), k, settings, small = sweep.case("private", 12)
+    with patch.object(Layout, "small", small):
+        result = fit(sites, k, settings, policy="private", secret=secret)
+    assert result.components.any() == result.reliability.any()
+    return any("a variance" in each for each in sweep.faults(sites, result, settings))
+
+
+def test_components_that_are_all_noise_are_mostly_not_published():
+    """tests/known asks for none."""
+    assert sum(map(has_false_variances, range(8))) < 4
 
 
 @ALLOWANCES

@@ -24,7 +24,11 @@ def run(monkeypatch):
     monkeypatch.syspath_prepend(Path(__file__).parents[2] / "benchmarks")
     import fresh_jobs
 
-    return lambda seed: fresh_jobs.run(seed, None)[1]
+    def verdict(seed, **draw):
+        _, sites, k, how = fresh_jobs.case(seed)
+        return fresh_jobs.judge(Chain(), sites, k, **how | draw)
+
+    return verdict
 
 
 @pytest.mark.parametrize("name", UNDERSTATED)

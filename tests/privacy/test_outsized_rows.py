@@ -58,8 +58,9 @@ def test_the_mean_of_heavy_tailed_amounts_is_within_its_noise(huge):
 
 def test_a_mean_that_lost_nothing_has_only_its_noise_and_room_for_a_few_rows(monkeypatch):
     x = tables.ones(np.random.default_rng(0), 30_000, 200, 12)
-    solution = private(thirds(x), 4).solution
-    assert solution.quality.mean_noise < 15 * solution.row_bound / solution.rows
+    for secret in range(4):
+        solution = private(thirds(x), 4, secret=secret).solution
+        assert solution.quality.mean_noise < 2.5 * solution.row_bound / solution.rows
     monkeypatch.setattr(Histogram, "excess", lambda *_: 0.0)
     result = private(thirds(x), 4)
     error = np.sqrt(np.square(result.mean - x.mean(axis=0)).mean())

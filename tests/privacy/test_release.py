@@ -43,6 +43,7 @@ JOBS = {  # the rows, of which the last site's get another, and the job's option
     "a tiny site": ([*USUAL, USUAL[0][:1]], {}),
     "an empty site": ([*USUAL, USUAL[0][:0]], {}),
     "a column of years": (YEARS, {}),
+    "years, and exposure to spare": (YEARS, {"allowance": Allowance(3, 12)}),
     "a stated bound": (USUAL, {"row_bound": 1000.0}),
     "spikes": (SPIKES, {"row_bound": 60.0}),
     "epsilon": (USUAL, {"allowance": Allowance(3, 4.5, 30, 45)}),

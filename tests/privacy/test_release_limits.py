@@ -38,13 +38,13 @@ def assert_limited(paid, breadth):
 
 
 @pytest.mark.parametrize("idf", [False, True])
-def test_crawlers_do_not_lower_the_other_rows_noise(paid, idf):
+def test_crawlers_take_no_release_and_no_job_over_its_ceiling(paid, idf):
     crawlers = sp.csr_array(np.random.default_rng(0).random((100, 3000)) < 0.9, dtype="f4")
     users = generated(9000, 3000, 12, sites=3, values="binary")
     sites, how = [sp.vstack([x, crawlers], "csr") for x in users], Weighting(idf=idf)
-    private(sites, 4, first := private(sites, 4, weighting=how), weighting=how)
-    assert first.solution.privacy.epsilon < 850
-    assert_limited(paid, 256)
+    night = private(sites, 4, first := private(sites, 4, weighting=how), weighting=how)
+    assert first.solution.privacy.epsilon < 1000 and night.solution.privacy.epsilon < 1000
+    assert_limited(paid, 4096)
 
 
 def test_values_that_shrink_under_the_row_bound_do_not_raise_a_night_s_epsilon(paid):

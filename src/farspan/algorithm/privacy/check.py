@@ -24,7 +24,7 @@ from farspan.algorithm.privacy.passes import Frame
 from farspan.algorithm.privacy.strips import Strips
 from farspan.arrays import Array, reciprocal
 from farspan.dataflow.blocks import Block, mapped
-from farspan.specs import COST_FACTOR, COST_SLACK
+from farspan.specs import COST_FACTOR, COST_SLACK, MAX_PRIVACY_COST
 
 _SHARES = 0.011, 0.08  # of the usual exposure, in a first job and in a night
 _SUM_MU_SQUARED = 4  # the most for a sum, which then shows three rows
@@ -33,6 +33,9 @@ _SURE = 2.5  # deviations
 _FEWEST = 2  # rows. A sum of fewer is not examined, so that nothing is spent on one person.
 _SHARP = 200  # caps, at a mu of 1: ten times the strongest direction that the matrix's noise makes
 _WIDER = 4  # each band's top, over the last one's
+_CUT = 0.04, 8  # the most for the sum of what a cap cuts: of the usual exposure, and in mu squared
+_COUNT_MU_SQUARED = 16  # of each release of a count that is to tell one row from none
+_DECISIVE = 7  # the logarithm of the odds at which it has
 
 
 class Hidden(NamedTuple):
@@ -40,6 +43,7 @@ class Hidden(NamedTuple):
 
     gain: float  # the most that exact PCA gains from the hidden parts that show
     unseen: float  # the most that rows may have which are too far out to price, and too few to show
+    farthest: float  # the most that one centred row has
 
 
 def share(strips: Strips) -> float:
@@ -50,10 +54,64 @@ def share(strips: Strips) -> float:
     return strips.outlet.share(own, _SUM_MU_SQUARED / FIRST_BREADTH)
 
 
+async def _farthest_row(strips: Strips, values: Array) -> float:
+    """A bound on a centred row's square. Beside a column of years, the row bound is a poor one."""
+    most = _farthest(strips)
+    near = max(_WIDER * strips.shape.longest**2, COST_SLACK * float(values.sum()) / _WIDER**2)
+    if not len(strips.items.full) or near >= most or strips.job.layout.inherited:
+        return most
+    squares = mapped(1, lambda _, sizes: np.square(sizes[:, :1]), strips.lines.sizes)
+    return near if await _has_any(strips, squares, near) is False else most
+
+
+async def sum_error(strips: Strips, farthest: float) -> float:
+    """The deviation of any one item's mean times the rows, with the most bias that it may have.
+
+    What was held back as noise may have been a true move. `farthest` is as in `Hidden`.
+    """
+    items, survey, outlet = strips.items, strips.survey, strips.outlet
+    lag, distance = float(items.held_back.max()), math.sqrt(farthest) / strips.scale
+    longest = min((each.longest * each.unit for each in survey.tails), default=distance)
+    error, span = math.hypot(items.noise, lag), distance - survey.value_bound
+    cut = survey.cut_off + max((each.cut_off(distance) for each in survey.tails), default=0)
+    enough = outlet.crowding() * (_WIDER * span / error) ** 2
+    exposure = _affordable(strips, min(enough, _CUT[1]), _CUT[0] * outlet.usual)
+    if len(survey.tails) > 1 or cut < error / _WIDER or min(exposure, span) <= 0:
+        return math.hypot(items.noise, lag + cut)
+
+    def over(_: int, sizes: Array) -> Array:
+        """The survey's figure has the noise of every bin over the cap, and this sum that of one."""
+        lengths, peaks = sizes[:, :1] / strips.scale, sizes[:, 1:2] / strips.scale
+        kept = np.minimum(peaks * (longest / lengths.clip(longest)), survey.value_bound)
+        return np.asarray((peaks - kept) / span)
+
+    parts = mapped(1, over, strips.lines.sizes)
+    sums = bounded.vectors(strips.site, strips.name("cut"), strips.shards, parts)
+    ((rows,),), deviation, _ = await outlet.small("variance", sums, exposure)
+    return math.hypot(items.noise, lag + span * rows * (rows > deviation), span * deviation)
+
+
+async def _has_any(strips: Strips, sizes: Block, least: float) -> bool | None:
+    """Whether the last of some row's `sizes` is over that, or None if the job cannot tell.
+
+    It is Wald's sequential test. Each release takes the exposure of eight nights.
+    """
+    outlet, odds = strips.outlet, 0.0
+    exposure = _COUNT_MU_SQUARED / outlet.breadth
+    flags = mapped(1, lambda _, own: (own[:, -1:] > least).astype(np.float64), sizes)
+    while exposure < 0.999 * outlet.most - outlet.planned:
+        sums = bounded.vectors(strips.site, strips.name("far"), strips.shards, flags)
+        ((rows,),), deviation, _ = await outlet.small("variance", sums, exposure)
+        odds += (rows - 0.5) / (deviation * deviation)
+        if abs(odds) > _DECISIVE:
+            return bool(odds > 0)
+    return None
+
+
 async def hidden(strips: Strips, probes: Probes, frame: Frame, level: float, cost: float) -> Hidden:
     """Beyond a `cost`. A usual direction outside the `frame` has the sum of squares `level`."""
     if not share(strips) or COST_FACTOR * cost >= 1:  # such a cost allows any miss already
-        return Hidden(0, 0)
+        return Hidden(0, 0, _farthest(strips))
     parts = strips.kept(await _parts(strips, frame), strips.rows.shard_holders)
     outlet, values = strips.outlet, frame.values[: strips.k]
     total, cap, rows = await _total(strips, parts, float(values.sum()))
@@ -65,7 +123,27 @@ async def hidden(strips: Strips, probes: Probes, frame: Frame, level: float, cos
         sketch = Sketch(_clipped(vectors, strips.k, cap), math.sqrt(2 * cap), exposure)
         (released,) = await released_grams(strips, sketch)
         total = min(total, _gain(frame.values, strips.k, level, Spectrum.of(*released), total))
-    return Hidden(total, rows * _farthest(strips) * bool(len(strips.items.full)))
+    farthest = await _farthest_row(strips, values)
+    if not len(strips.items.full) or not rows or cap >= farthest:
+        return Hidden(total, 0, farthest)
+    before = await _unexplained(strips, cost)
+    if strips.job.layout.inherited and not before:
+        return Hidden(total, rows * farthest, farthest)
+    for top in cap, _WIDER * cap:  # the sum has allowed for the first
+        if (has_any := await _has_any(strips, parts, top)) is False:
+            return Hidden(total + rows * (top - cap), 0, farthest)
+        if has_any is None and top == cap:
+            kept = float(values.sum()) * before / (1 - before) if before < 1 else math.inf
+            return Hidden(max(total, min(kept, rows * farthest)), rows * farthest, farthest)
+    return Hidden(total + rows * farthest, 0, farthest)
+
+
+async def _unexplained(strips: Strips, cost: float) -> float:
+    """What a night's parent missed beyond that `cost`, if far rows may have been the cause."""
+    if not strips.job.layout.inherited:
+        return 0.0
+    before = (await strips.source.parent_solution()).quality.privacy_cost
+    return (before - cost) / (1 - cost) if before > cost + MAX_PRIVACY_COST else 0.0
 
 
 def _is_narrow(strips: Strips) -> bool:

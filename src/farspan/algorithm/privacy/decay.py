@@ -11,16 +11,25 @@ import numpy as np
 
 from farspan.algorithm.parent import read_parent
 from farspan.algorithm.privacy import state
+from farspan.algorithm.privacy.estimate import Estimate
 from farspan.algorithm.privacy.passes import Frame
 from farspan.algorithm.privacy.strips import Strips
 from farspan.algorithm.privacy.variances import Variances
 from farspan.arrays import Array
-from farspan.dataflow.blocks import Block, Deferred
+from farspan.dataflow.blocks import Block, Deferred, mapped
 from farspan.errors import Refused
 from farspan.specs import Solution
 
 _UNPROVEN = 0.95  # a cost, from which the final check has found next to nothing in the components
 _LOWEST, _HIGHEST = 0.5, 1.4  # a variance, over what the parent has along its component
+
+
+def without_noise(found: Estimate, measured: Variances, cost: float) -> Estimate:
+    """A first job's result, with no item resolved if its components may be all noise."""
+    if not (measured.is_noise and cost > _UNPROVEN and found.ratings):
+        return found
+    frame = found.frame._replace(mix=0 * found.frame.mix, values=0 * found.frame.values)
+    return Estimate(found.table, frame, mapped(1, lambda _, own: 0 * own, found.ratings))
 
 
 async def refuse_if_decayed(strips: Strips, frame: Frame, found: Variances, cost: float) -> None:

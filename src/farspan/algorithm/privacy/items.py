@@ -71,13 +71,6 @@ class Items(NamedTuple):
         """Whether each item may have no row, for all that its mass shows."""
         return np.asarray(self.mass <= _COUNTED * self.doubts)
 
-    def sum_error(self, cut_off: float) -> float:
-        """The deviation of any one item's mean times the rows, with the most bias that it may have.
-
-        What was held back as noise may have been a true move. `cut_off` is as in `Survey`.
-        """
-        return math.hypot(self.noise, float(self.held_back.max()) + cut_off)
-
     def over(self, units: Array) -> "Items":
         """With each item's figures divided by its unit. The `noise` is the largest."""
         return self._replace(

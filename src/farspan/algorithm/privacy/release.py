@@ -22,6 +22,7 @@ from farspan.accountant import (
     MINORITY_BREADTH,
     MOST_BREADTH,
     MOST_GRAM_MU_SQUARED,
+    MOST_JOB_MU_SQUARED,
     MOST_MU_SQUARED,
 )
 from farspan.algorithm.job import Job, Source
@@ -197,10 +198,17 @@ class Outlet:
         yield
         (self.usual, self.most), self._kept = allowed, 0.0
 
-    def widen(self, median: float, broad: float = 0) -> None:
-        """Towards the breadth of the `broad` rows, as far as that of the `median` row allows."""
+    def widen(self, median: float, broad: float = 0, weighty: float = 0) -> None:
+        """Towards the breadth of the `broad` rows, as far as that of the `median` row allows.
+
+        Scaling down rows that have many of the entries would bias the components. So if even
+        the `weighty` rows are broader than that, only the ceiling on the whole job holds it back.
+        """
         self._ceiling = min(max(self._ceiling, _MEDIANS * median), MOST_BREADTH)
-        self.breadth = min(max(self.breadth, broad), self._ceiling, self.most_breadth)
+        if weighty > (ceiling := self._ceiling):
+            left = MOST_JOB_MU_SQUARED * (ceiling / MINORITY_BREADTH) - self.mu_squared
+            ceiling = min(max(ceiling, left / (self.most - self.planned)), MOST_BREADTH)
+        self.breadth = min(max(self.breadth, broad), ceiling, self.most_breadth)
 
     def follow(self, *labels: Label) -> None:
         """Later noise and masks also depend on these released values."""

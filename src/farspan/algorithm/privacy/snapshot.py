@@ -126,7 +126,8 @@ class BoundedSnapshot(Snapshot):
         centred(factor).raw.drop()
         counted = counted.over(units)
         counted.mean[full] = bounded.on_grid(counted.mean[full], bounded.grid(survey.row_bound))
-        about = about._replace(cut_off=max(about.cut_off, scaled.cut_off))
+        tails = about.tails + others.tails * (factor < 1)
+        about = about._replace(cut_off=max(about.cut_off, scaled.cut_off), tails=tails)
         return about._replace(row_bound=bound, bounded_share=survey.bounded_share), counted
 
     async def _digest(self, raw: Matrix) -> Array:

@@ -33,7 +33,9 @@ async def solve(strips: Strips) -> Components:
     remedy = _remedy(strips, more > measured.cost)
     measured = measured._replace(cost=measured.cost + more)
     forecast.refuse_if_dear(strips, measured.cost, measured.cost, remedy)
-    components = await _components(course, found, measured, max(course.watch.unseen, hidden.unseen))
+    if not warm:
+        found = decay.without_noise(found, course.variances, measured.cost)
+    components = await _components(course, found, measured, hidden)
     await decay.refuse_if_decayed(strips, found.frame, course.variances, measured.cost)
     return components
 
@@ -65,12 +67,11 @@ def _remedy(strips: Strips, is_hidden: bool) -> str:
 
 
 async def _components(
-    course: Course, found: Estimate, measured: Price, unseen: float
+    course: Course, found: Estimate, measured: Price, hidden: check.Hidden
 ) -> Components:
-    """A direction that the job has not ruled out may have the sum of squares `unseen`."""
     strips, outlet, job = course.strips, course.outlet, course.job
     n, k, items, survey, frame = strips.n, strips.k, strips.items, strips.survey, found.frame
-    values = frame.values
+    values, unseen = frame.values, max(course.watch.unseen, hidden.unseen)
     learned = items.learned * strips.support.shown
     assert found.ratings
 
@@ -91,6 +92,7 @@ async def _components(
         return np.array([np.count_nonzero(own), mass @ (own[:, 0] > 0)])
 
     along_parent = await _along_parent(course, found.frame) if job.has_parent else None
+    sum_error = await check.sum_error(strips, hidden.farthest) if job.settings.centre else 0.0
     count, mass = await strips.sum(resolved, found.ratings)
     w = strips.kept(frame.w)
     rated = found.ratings, _earlier_ratings(course)
@@ -107,7 +109,7 @@ async def _components(
         resolved_entries=float(np.clip(mass * n * survey.row_bound / (items.total or 1), 0, 1)),
         variance_error=course.variances.error,
         total_variance_error=course.variances.trace_error,
-        mean_noise=items.sum_error(survey.cut_off) / n * job.settings.centre,
+        mean_noise=sum_error / n,
     )
     epsilon = epsilon_of(outlet.mu_squared)
     privacy = Privacy(

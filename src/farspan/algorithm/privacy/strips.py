@@ -34,6 +34,7 @@ _SURE = 3  # deviations of its mass, from which an item of a large job may cross
 _FAINT = 0.08  # rows for each direction, under which no line of a large job rises above its noise
 _POPULAR = 0.08, 0.5  # the share of items with larger caps, if lines or if whole rows set the noise
 _BROAD = 0.99  # the quantile of the rows that passes should not scale down for their breadth
+_WEIGHTY = 0.9  # the same of the entries, for which a job may spend more of its epsilon
 _LONG = 0.98  # the quantile from which a row is long
 _LEAST_REACH = 0.25  # of a usual row's
 
@@ -109,7 +110,8 @@ class Strips:
 
         block, exposure = mapped(3, sizes, self.lines.sizes), _SHAPE_SHARE * outlet.usual
         lengths, peaks, roots = await histograms(outlet, "shape", self.shards, block, exposure)
-        outlet.widen(roots.quantile(0.5) ** 2, roots.quantile(_BROAD) ** 2)
+        weighty = roots._replace(counts=roots.counts * np.square(roots.heights)).quantile(_WEIGHTY)
+        outlet.widen(roots.quantile(0.5) ** 2, roots.quantile(_BROAD) ** 2, weighty * weighty)
         breadth, bound = max(outlet.breadth, 1), self.survey.row_bound * self.scale
         reach = peaks.quantile(0.5, bound) * max(roots.quantile(0.5) / math.sqrt(breadth), 1)
         longest = _MARGIN * lengths.highest(bound) if len(self.items.full) else bound

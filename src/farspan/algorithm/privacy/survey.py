@@ -22,6 +22,18 @@ _MARGIN = 1.25
 _SURE = 3  # deviations
 
 
+class Tail(NamedTuple):
+    """The lengths of centred rows, in some `unit`. The items' sums clip them at the `longest`."""
+
+    lengths: Histogram
+    longest: float
+    unit: float
+
+    def cut_off(self, farthest: float) -> float:
+        """The most that this takes from one sum, if no row is longer than that."""
+        return self.lengths.excess(self.longest, farthest / self.unit) * self.unit
+
+
 class Survey(NamedTuple):
     """Of the bounded rows, in their own units."""
 
@@ -29,9 +41,10 @@ class Survey(NamedTuple):
     bounded_share: float
     outgrown: bool
     value_bound: float  # on what a row adds to an item's sum
-    cut_off: float  # the most that the bounds take from one sum, as by `Histogram.excess`
+    cut_off: float  # the most that this takes from one sum, as by `Histogram.excess`
     usual_value: float
     mean_square: float  # of a row
+    tails: tuple[Tail, ...] = ()  # of centred rows, and then of any part with a bound of its own
 
     def beside(self, others: "Survey", factor: float) -> "Survey":
         """That of the `others`, with room in each row for one of these times the `factor`."""
@@ -62,7 +75,7 @@ async def of_centred(outlet: Outlet, shards: list[int], sizes: Block, bound: flo
     (found,) = await histograms(outlet, name, shards, relative, exposure)
     longest = _MARGIN * found.highest()
     survey = await surveyed(outlet, shards, sizes, longest * bound)
-    return survey._replace(cut_off=survey.cut_off + found.excess(longest, 2) * bound)
+    return survey._replace(tails=(Tail(found, longest, bound),))
 
 
 async def surveyed(outlet: Outlet, shards: list[int], sizes: Block, row_bound: float) -> Survey:

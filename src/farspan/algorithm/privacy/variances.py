@@ -54,6 +54,7 @@ _ONE_TRY = 0.8  # the most that a try takes of the exposure that is left
 _LIKELY = 2  # deviations, from which an expected difference is acted on
 _SURE = 3  # the same, for any other
 _COVERED = 4.5  # deviations, which a stated error covers
+_DWARFED = 20  # times a value: a deviation beside which no try says anything of it
 _LEAST_GAIN = 1 / 8  # of a night's difference from its parent, if noise may be all of that
 
 
@@ -75,6 +76,7 @@ class Variances(NamedTuple):
     error: float | None  # the most that a component's is off, relatively
     trace_error: float | None  # the same
     is_blind: bool  # whether this is a night whose histogram may hide all of a component's rows
+    is_noise: bool  # whether the noise on some component's value dwarfs what the passes found
 
 
 class _Try(NamedTuple):
@@ -140,8 +142,9 @@ async def measured(
     error, trace_error = (
         _relative(values[part], low[part], high[part], miscount) for part in (slice(k), [-1])
     )
-    total = float(values[-1])
-    return found, Variances(values[:-1], deviations[:-1], total, error, trace_error, is_blind)
+    is_noise = (deviations[:k] > _DWARFED * frame.values[order[:k]]).any()
+    figures = float(values[-1]), error, trace_error, is_blind, bool(is_noise)
+    return found, Variances(values[:-1], deviations[:-1], *figures)
 
 
 async def _of_rare_items(strips: Strips, frame: Frame, rows: float) -> Array:
