@@ -177,7 +177,7 @@ class Loaders:
 
     def _outcome(self, command, within_another):
         model, begun = self.model, []
-        was_awaited = command.name in model.awaited[command.seal]
+        was_awaited = command.name in model.awaited[command.seal] - model.doubtful[command.seal]
         event, from_share = self.chance.random(), [self.chance.random()]
 
         def on_progress(stage, share):
