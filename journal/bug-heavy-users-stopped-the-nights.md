@@ -17,6 +17,8 @@
 
 **Cost.** On such rows a cold job's epsilon rises from 670 to about 860, and a night's is about 55. Crawlers look the same to a histogram, and raise it as much.
 
-**Still open.** 36,000 rows with lognormal lengths (a deviation of 1.5 in the logarithm) cost 0.7 to 1.1% in a cold job at that epsilon, so about half of their nights are still refused. Doubling the nights' breadth again did not help. The nights that got worse were those that made further passes, so the next thing to try is giving those passes the parent's weights for the rows. `tests/known/test_heavy_tails.py` shows it.
+**Still open.** The ceiling leaves little margin. On the test's rows, 15 jobs with five secrets missed 0.45 to 0.67%, but stated 0.76 to 1.19%, and 6 of them were over the default limit.
+
+36,000 rows with lognormal lengths (a deviation of 1.5 in the logarithm) cost 0.7 to 1.1% in a cold job at that epsilon, so over half of their nights are still refused. Doubling the nights' breadth again did not help. The nights that got worse were those that made further passes, so the next thing to try is giving those passes the parent's weights for the rows. `tests/known/test_heavy_tails.py` shows it.
 
 **Tests.** `tests/privacy/test_heavy_users.py` and `test_release_limits.py`.

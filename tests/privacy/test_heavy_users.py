@@ -3,7 +3,9 @@
 import numpy as np
 import scipy.sparse as sp
 
+from farspan.report.exact import bounded
 from farspan.sim.chain import Chain
+from tests.privacy.test_price import ANY_COST
 
 COLUMNS, TASTES = 30_000, 16
 
@@ -23,8 +25,17 @@ def uneven(rng, choices, skew, count):
     return rng.choice(choices, count, p=weights / weights.sum())
 
 
-def test_nights_commit_beside_three_percent_of_heavy_users():
-    rng, chain = np.random.default_rng(1), Chain()
-    sites = [sp.vstack([users(rng, 33_000, 10), users(rng, 1000, 2500)]) for _ in range(3)]
-    for _ in range(3):
-        assert chain.night(sites, 12).solution.privacy.epsilon < 1000
+def with_heavy_users():
+    rng = np.random.default_rng(1)
+    return [sp.vstack([users(rng, 33_000, 10), users(rng, 1000, 2500)], "csr") for _ in range(3)]
+
+
+def test_nights_beside_three_percent_of_heavy_users_lose_nothing_of_their_parent():
+    """tests/known asks for none to be refused."""
+    sites, chain = with_heavy_users(), Chain()
+    results = [chain.night(sites, 12, ANY_COST) for _ in range(3)]
+    x = sp.vstack(bounded(sites, results[0].solution.row_bound), "csr").astype(float)
+    first, *nights = ((x @ each.components.T).var(axis=0).sum() for each in results)
+    assert min(nights) > 0.999 * first
+    for each in results:
+        assert each.solution.quality.privacy_cost < 0.015 and each.solution.privacy.epsilon < 1000
