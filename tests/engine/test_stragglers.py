@@ -77,13 +77,14 @@ def test_a_process_that_keeps_stopping_is_named_and_changes_no_bit(
         status = sites.connect(SITE).call("GET", "/v1/status", SiteStatus, address=address)
         return " ".join(problem.cause for problem in status.problems)
 
-    def named_after_a_job():
-        assert same_bits(run.fit(), usual)
+    def is_named():
+        if "stalls" not in said:  # a stall must show even while the node is idle
+            assert same_bits(run.fit(), usual)
         return f"node {node} {said}" in causes()
 
     (fault := threading.Thread(target=stutter)).start()
     try:
-        until(named_after_a_job)
+        until(is_named)
         assert same_bits(run.fit(), usual)
     finally:
         ended.set()
