@@ -12,4 +12,4 @@ A connection's age alone would not do: a one-second outage near the end of anoth
 
 **Tests.** `tests/engine/test_trace.py`, and `test_a_report_shows_an_outage_as_time_without_a_link` in `tests/page/test_waits.py`, which cuts real nodes.
 
-**Cost.** None in time or bytes. Only the last outage within one wait is told apart.
+**Cost.** None in time or bytes. Only the last outage within one wait is told apart, and only on the link that the awaited message took. A site that waits for a second one, which an outage delays, still shows "other site".

@@ -305,3 +305,11 @@ Independent, model-run reviews found these tests weaker after the fixes for 0.8.
 | --- | --- |
 | `engine/test_memory.py` | An array from a scratch file must be read-only again. The product failed that: readers shared one writable copy. It is now read-only. |
 | Private accuracy | [The row bound's own cost](bug-the-row-bound-s-own-cost.md) is checked against the true rows. |
+
+Independent, model-run reviews found these tests weaker after the fixes for 0.9.0:
+
+| test | what now escapes |
+| --- | --- |
+| `privacy/test_answers.py` | Beside a trend in very few rows, one residual may be over a fifth off, and a noisy night may be refused. Both old checks are expected failures. |
+| `border/test_streams.py` | A sender that is merely slow. |
+| `campaign/workload.py` | One refusal of a model's last job for its budget, since the job is submitted again after a renewal. |

@@ -93,8 +93,8 @@ async def test_a_report_shows_an_outage_as_time_without_a_link(world, page):
     world.federation.slow("far", round_trip_ms=100)
     world.submit("monday", settings=SolverSettings(rounds=30), cap_bytes=10**10)
     until(lambda: (progress := world.jobs.status("monday").progress) and progress.round)
-    world.federation.cut("far")
-    until(lambda: world.jobs.status("monday").waiting_for.get("far", 0) > 15)
+    world.federation.cut("home")  # a site with a working link may rightly blame another's delay
+    until(lambda: max(world.jobs.status("monday").waiting_for.values(), default=0) > 15)
     world.federation.heal()
     world.jobs.wait("monday", timeout_s=300)
     timeline = world.at["home"].model("tastes").manifest.timeline
@@ -102,6 +102,8 @@ async def test_a_report_shows_an_outage_as_time_without_a_link(world, page):
     for phases in timeline.values():
         waits_s = max(phases, key=lambda phase: phase.wall_s).critical_path_s
         assert not max(waits_s, key=waits_s.get).startswith("link bytes"), waits_s
+    waits_s = max(timeline["home"], key=lambda phase: phase.wall_s).critical_path_s
+    assert max(waits_s, key=waits_s.get).startswith("no link"), waits_s
     await page.open(world.report(1))
     await page.until("document.body.textContent.includes('No link')")
 
