@@ -202,6 +202,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A correction of a load from before 0.8.0 was taken for a rerun](bug-swapped-correction-of-an-old-load.md)
 - [Checking a load's keys against rows that keep coming](guarded-rows.md)
 - [Two mistakes that no site can recognise](what-no-load-can-tell.md)
+- [A late night passed for the next cycle's, and a morning for a late night](bug-late-night-passed-for-the-next-cycle.md)
+- [Three faults of nights without files](bug-three-faults-of-empty-nights.md)
 
 </details>
 

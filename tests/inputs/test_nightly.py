@@ -3,13 +3,13 @@
 import errno
 import os
 from dataclasses import replace
-from datetime import date
+from datetime import date, timedelta
 
 import pyarrow.fs
 import pytest
 
 from farspan.cli.nightly import _load_night
-from farspan.errors import BadInput, Conflict, Unavailable
+from farspan.errors import BadInput, Conflict, NotReady, Unavailable
 from farspan.inputs import files, nights
 from farspan.rows.table import night_names
 from tests.inputs.site import TODAY, with_and_without_days, write_csv
@@ -46,6 +46,7 @@ def anywhere(request, monkeypatch):
         (["2027-01-04/a.csv", "items.csv", "archive/2027-01-03/a.csv"], True),
         (["2027-01-04/_delta_log/0.json"], True),
         (["README"], True),
+        (["2027-01-04/a.csv", "export-2027-01-05.log"], True),
         (["done/plays-2027-01-04.csv"], True),
         (["2027-01-05/a.csv"], False),
         (["2027-01-05/_SUCCESS"], False),
@@ -63,6 +64,7 @@ def test_a_night_is_empty_if_a_listing_shows_it(tmp_path, anywhere, paths, empty
         "day=2027-01-04/a.parquet",
         "part-0.parquet",
         "2027-01-05.csv",
+        "clicks-2027-01-05.log",
         "web/plays-2027-01-05.csv",
         "20270105/a.csv",
         ".2027-01-05.tmp/a.csv",
@@ -175,6 +177,17 @@ def test_a_rerun_dates_a_night_that_an_earlier_release_left_undated(site, tmp_pa
         "2026-01-05-1130am 2026-01-05-1pm",
         "sunday monday",
         "w1-fri w2-wed",
+        "thu-1800 fri-0600",
+        "sun-1800 mon-0600",
+        "mon-14 tue-02",
+        "sun-31 mon-1",
+        "mon fri",
+        "feb-1 sep-1",
+        "night-1 night-7",
+        "night-0 night-100",
+        "week-01 week-30",
+        "week-52 week-01",
+        "day-365 day-001",
     ],
 )
 def test_nights_are_ordered_by_their_names(names):
@@ -219,7 +232,7 @@ def test_the_late_export_of_a_night_that_adds_is_added(site, tmp_path, day):
     site.check([("ann", "a", 1), ("ann", "b", 1)])
 
 
-@pytest.mark.parametrize("names", ["mon-14 tue-02", "week-52 week-01", "1231 0101", "fri mon"])
+@pytest.mark.parametrize("names", ["mon-14 tue-02", "week-52 week-01", "1231 0101", "sun mon"])
 def test_names_that_start_again_are_not_late(names):
     assert night_names.compare(*reversed(names.split())) < 0
 
@@ -241,3 +254,68 @@ def test_no_empty_run_makes_a_night_forget_that_it_adds(site, tmp_path, ops):
         assert not run_night(site, tmp_path, "jan-5", op=op)
     run_night(site, tmp_path, "jan-5", [("ann", "b", 1)])
     site.check([("ann", "a", 1), ("ann", "b", 1)])
+
+
+@pytest.mark.parametrize(
+    ("loaded", "late", "following"),
+    [
+        ("fri", "mon", "sat"),
+        ("thu-1800 fri-0600", "thu-2200", "fri-1800"),
+        ("mon", "sat", "tue"),
+        ("jan-5", "nov-28", "jan-6"),
+        ("mon-11", "fri-8", "tue-12"),
+        ("night-7", "night-1", "night-70"),
+        ("wed sun mon", "thu", "tue"),
+        ("week-49 week-52 week-01", "week-50", "week-02"),
+        ("jun-1 dec-1 jan-1", "jul-1", "feb-1"),
+        ("n4 n8 +n5", "n6", "n9"),
+        ("n4 n8 +n3", "n6", "n9"),
+    ],
+)
+def test_no_late_night_passes_for_the_next_cycle_s(site, tmp_path, loaded, late, following):
+    site.declare()
+    for name in loaded.split():
+        op = "add" if name.startswith("+") else None
+        run_night(site, tmp_path, name.lstrip("+"), [("ann", "a", 1)], op=op)
+    before = site.rows()
+    with pytest.raises(Conflict, match="would replace newer rows"):
+        run_night(site, tmp_path, late, [("ann", "b", 1)])
+    assert site.rows() == before
+    assert not site.sealed(late)
+    run_night(site, tmp_path, following, newest := [("ann", "c", 1)])
+    site.check(newest)
+
+
+def test_names_start_again_anywhere_on_the_caller_s_word(site, tmp_path):
+    site.declare()
+    run_night(site, tmp_path, "thu", [("ann", "a", 1)])
+    run_night(site, tmp_path, "fri", [("ann", "a", 2)])
+    with pytest.raises(Conflict, match="pass --any-day this once"):
+        run_night(site, tmp_path, "mon", [("ann", "a", 3)])
+    run_night(site, tmp_path, "mon", any_day=True)
+    run_night(site, tmp_path, "tue", newest := [("ann", "a", 4)])
+    site.check(newest)
+
+
+@pytest.mark.parametrize("days", [3, 365, 400])
+def test_a_night_that_lies_ahead_is_not_sealed_for_lack_of_files(site, tmp_path, monkeypatch, days):
+    monkeypatch.setattr("farspan.cli.nightly.PAUSES_S", ())
+    site.declare(TODAY)
+    with pytest.raises((BadInput, NotReady), match="but today is"):
+        run_night(site, tmp_path, night := str(TODAY + timedelta(days)))
+    assert not site.sealed(night)
+    for night in (str(TODAY + timedelta(each)) for each in (-30, -5, 0, 1)):
+        run_night(site, tmp_path, night)
+        assert site.sealed(night)
+
+
+def test_a_night_whose_files_were_moved_keeps_its_rows_and_says_so(site, tmp_path, capsys):
+    site.declare()
+    run_night(site, tmp_path, "monday", lines := [("ann", "a", 1)])
+    (tmp_path / "monday/a.csv").unlink()
+    run_night(site, tmp_path, "monday")
+    site.check(lines)
+    assert "to take that back, put only a file _SUCCESS" in capsys.readouterr().err
+    (tmp_path / "monday/_SUCCESS").touch()
+    run_night(site, tmp_path, "monday")
+    site.check([])

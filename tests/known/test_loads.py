@@ -6,7 +6,6 @@ A test may fail only by the error that its mark names. Any other is another faul
 import pytest
 
 from farspan.errors import Conflict
-from farspan.rows.table.night_names import compare
 from tests.inputs.conftest import services, site  # noqa: F401
 from tests.inputs.site import TODAY, YESTERDAY
 from tests.inputs.test_repeats import AMOUNTS, amounts, earlier_release
@@ -56,9 +55,3 @@ def test_a_swap_is_noticed_in_an_earlier_release_s_load_that_sums_fractions(site
         site.load([("a", "b", 1), *sums], load_id="night")
     with pytest.raises(Conflict):
         site.load([("b", "a", 1), *sums], load_id="night")
-
-
-@known("a number decides before a weekday, since it may be the day of the month")
-def test_a_morning_follows_the_evening_of_the_weekday_before():
-    if compare("fri-0600", "thu-1800") > 0:
-        pytest.fail("it is taken for a late night")

@@ -123,7 +123,7 @@ def _load_night(
     **options: object,
 ) -> "Loaded | History | None":
     """None if the night has no files, and is only sealed."""
-    from farspan.client.loading import Run, save_nothing
+    from farspan.client.loading import Run, check_not_ahead, save_nothing
     from farspan.client.rows import RowsClient
     from farspan.inputs import nights
     from farspan.inputs.files import shown
@@ -146,7 +146,14 @@ def _load_night(
         options["day"] = day or night
     nothing, replay = partial(save_nothing, rows, dataset), bool(options["replay"])
     if _persist(partial(nights.is_empty, folder, night)):
+        if day and "day" in options:  # its job would not wait for the files
+            _persist(partial(check_not_ahead, rows, dataset, day))
         note(f"{shown(files)} has no files, so this site takes part with the rows that it has")
+        if any(each.rows for each in _persist(partial(rows.loads, dataset, night))):
+            note(
+                f"those include what was loaded as {night} before; to take that back, put only a "
+                f"file _SUCCESS into {shown(files)}, and run this again"
+            )
         if options["op"] == "add" and not options["day_column"]:  # so that a late export adds too
             today = datetime.now(UTC).date() if window_days else None
             _persist(partial(nothing, Run(op="add", load_id=adds, day=today, replay=replay)))

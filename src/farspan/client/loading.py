@@ -385,6 +385,13 @@ def save_nothing(client: RowsClient, dataset: str, run: Run) -> None:
         save(client, dataset, Staged([], Columns(0), run.op), replace(run, seen_index=0))
 
 
+def check_not_ahead(client: RowsClient, dataset: str, day: date) -> None:
+    """Raise as a load of that day would, if it is after tomorrow by the site's clocks."""
+    if day > client.first_day(dataset):
+        nothing = Staged([], Columns(0), "replace")
+        begin(client, dataset, nothing, Run(day=day, replay=True), trial=True)
+
+
 def begin(client: RowsClient, dataset: str, staged: Staged, run: Run, trial: bool = False) -> Load:
     """Open the load, or find it again. A `trial` changes nothing."""
     rows, prefix = (0 if staged.op == "erase" else staged.numbered_rows), staged.key_prefix

@@ -1,6 +1,6 @@
 """Which stored rows a load or a batch must not replace. `writing.collisions` looks for them."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from datetime import date
 from functools import partial
 from typing import NamedTuple
@@ -88,21 +88,42 @@ def keys_collide(dataset: str) -> Conflict:
 
 
 def check_night(ledger: Ledger, night: str) -> None:
-    """Raise Conflict if the last night that a new one can be compared with is a later one."""
+    """Raise Conflict unless a new night's name follows those that it can be compared with."""
     own = ledger.committed.get(night)
     if own and (own.rows or ledger.writers_of(None).last_us > own.time_us):
         return  # the rules for corrections decide
-    for load in reversed(ledger.committed.values()):
+    if later := _later_night(ledger, night):
+        is_dated = night_names.days_in(night)
+        raise Conflict(
+            f"night {night} would replace newer rows of dataset {ledger.dataset.name}, which has "
+            f"those of {later.id}; to load it, pass --any-day, and then load the later nights "
+            "again under new ids"
+            + ("" if is_dated else "; if it is in fact the newest, pass --any-day this once")
+        )
+
+
+def _later_night(ledger: Ledger, night: str) -> Load | None:
+    """Additions come in any order, so it looks back as far as the last night that replaced rows."""
+    for load, ahead in _comparable(night, reversed(ledger.committed.values())):
+        if load.as_of and load.as_of > (ledger.newest_export or date.min):
+            continue  # its date was mistyped
+        if ahead > 0:
+            return load
+        if load.op == "replace":
+            if night_names.days_in(night):
+                return None
+            replacing = (each for each in ledger.committed.values() if each.op == "replace")
+            first, _ = next(_comparable(night, replacing))
+            return load if night_names.is_between(night, first.id, load.id) else None
+    return None
+
+
+def _comparable(night: str, loads: Iterable[Load]) -> Iterator[tuple[Load, int]]:
+    """Those with rows and with a name like the night's, each with how far it is ahead of that."""
+    for load in loads:
         is_night = load.as_of in night_names.days_in(load.id)
         if load.rows and (ahead := night_names.compare(night, load.id, is_night)) is not None:
-            mistyped = load.as_of and load.as_of > (ledger.newest_export or date.min)
-            if ahead > 0 and not mistyped:
-                raise Conflict(
-                    f"night {night} would replace newer rows of dataset {ledger.dataset.name}, "
-                    f"which has those of {load.id}; to load it, pass --any-day, and then load the "
-                    "later nights again under new ids"
-                )
-            return
+            yield load, ahead
 
 
 def _known_rows(ledger: Ledger, matrix: Load | LoadRequest, numbered: RowNumbers) -> int:

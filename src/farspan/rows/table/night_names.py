@@ -1,8 +1,13 @@
-"""What the name of a night says about its day, and about its place among other nights."""
+"""What the name of a night says about its day, and about its place among other nights.
+
+A name is a load's id, and so is used once. Hence names must go up, except from the last of a week
+or a year. One that can be read both as late and as the next counts as late.
+"""
 
 import re
 from contextlib import suppress
 from datetime import date
+from itertools import pairwise
 from typing import NamedTuple
 
 YEAR = r"(?<!\d)(20\d\d)"
@@ -10,7 +15,12 @@ YEAR_FIRST = YEAR + r"(?:(\d\d)(\d\d)|[-_.](\d\d?)[-_.](\d\d?))"
 MONTHS = "january february march april may june july august september october november december"
 WEEKDAYS = "monday tuesday wednesday thursday friday saturday sunday"
 MONTH, WEEKDAY, NUMBER = "M", "W", "N"
-_RANKS = {MONTH: 0, NUMBER: 1, WEEKDAY: 2}  # the order in which they decide
+_CYCLES = {MONTH: 12, WEEKDAY: 7}
+_TURNS = {  # from the end of a week or a year to the start of the next
+    WEEKDAY: {(6, 0)},
+    MONTH: {(11, 0)},
+    NUMBER: {(52, 0), (53, 0), (52, 1), (53, 1), (365, 1), (366, 1), (1231, 101)},
+}
 
 
 class _Part(NamedTuple):
@@ -30,7 +40,7 @@ def days_in(night: str) -> list[date]:
 
 
 def compare(night: str, other: str, is_night: bool = True) -> int | None:
-    """Positive if the other name is a later night's. None if the names have nothing in common.
+    """Positive if the other name may be a later night's. None if they have nothing in common.
 
     Unless it is known that the other `is_night`, it must be spelled in the same way.
     """
@@ -40,22 +50,33 @@ def compare(night: str, other: str, is_night: bool = True) -> int | None:
         return apart.days
     if not alike:
         return None
-    wraps = not days and all(part.kind != MONTH for part in own)
-    pairs = sorted(zip(own, its, strict=True), key=lambda pair: _RANKS.get(pair[0].kind, 1))
-    for (kind, place), (_, its_place) in pairs:
-        if place == its_place:
-            continue
-        if kind != NUMBER:
-            return _ahead(place, its_place, 12 if kind == MONTH else 7)
-        # A bare number may start again, and the shortest such cycle falls from 7 to 1.
-        return -1 if wraps and 7 * max(place, 1) <= its_place else its_place - place
-    return 0
+    if not (differences := _differences(own, its)):
+        return 0
+    (kind, place, its_place), *rest = differences
+    ahead = its_place - place
+    if days:
+        return ahead
+    if kind == WEEKDAY and any(1 <= a < b <= 31 and (b - a - ahead) % 7 == 0 for _, a, b in rest):
+        return 1  # the numbers fit as days of one month
+    if _TURNS[kind] & {(place, its_place), (its_place, place)}:
+        return -ahead
+    if (cycle := _CYCLES.get(kind)) and ahead % cycle <= cycle // 3:
+        return 1  # it may be from the end of the cycle before
+    return ahead
 
 
-def _ahead(place: int, other: int, cycle: int) -> int:
-    """Nights move on far more often than they are late, so late means up to a third of a cycle."""
-    steps = (other - place) % cycle
-    return steps if steps <= cycle // 3 else steps - cycle
+def is_between(night: str, first: str, last: str) -> bool:
+    """Whether names of one spelling have passed it on their way, even if they started again."""
+    steps = pairwise(map(_parts, (first, night, last, first)))
+    return sum(a < b for step in steps for _, a, b in _differences(*step)[:1]) == 2
+
+
+def _differences(own: list[_Part], its: list[_Part]) -> list[tuple[str, int, int]]:
+    """The kinds and places of the parts that differ. With a month, they are read as a date."""
+    found = [(a.kind, a.place, b.place) for a, b in zip(own, its, strict=True) if a != b]
+    if any(part.kind == MONTH for part in own):
+        found.sort(key=lambda each: (MONTH, NUMBER, WEEKDAY).index(each[0]))
+    return found
 
 
 def _parts(night: str) -> list[_Part]:
