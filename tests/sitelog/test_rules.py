@@ -103,6 +103,20 @@ def test_a_late_word_from_a_dead_incarnation_is_ignored():
     assert leadership.live["b"] == 2 and not leadership.established
 
 
+def test_a_node_that_is_down_stays_down_when_the_leader_grows_more_patient():
+    leadership = lead(journal_of("abc"))
+
+    def live_after(answering: str, now_s: float, silence_s: float) -> str:
+        for node in answering:
+            leadership.acknowledge(Ack(node, 1, 2, 1, 2), now_s)
+        leadership.advance(now_s, 0, silence_s)
+        return "".join(sorted(leadership.live))
+
+    assert live_after("bc", 3.5, 3.0) == "abc"
+    assert live_after("bc", 4.0, 6.0) == "abc"
+    assert live_after("bcd", 4.5, 6.0) == "abcd"
+
+
 def test_a_checkpoint_is_not_sent_again_while_it_may_be_on_its_way():
     journal = journal_of("abc")
     journal.compact(1, {}, keep=0)

@@ -104,6 +104,9 @@ class Leadership:
             self.nodes = {n: self.nodes.get(n) or Progress(journal.last + 1) for n in sorted(known)}
         own = self.nodes[self._node]
         own.heard_s, own.saved, own.failing = now_s, journal.saved, journal.failing
+        for progress in self.nodes.values():
+            if progress.heard_s <= now_s - silence_s:
+                progress.heard_s = float("-inf")  # or a longer `silence_s` would bring it back
         live = {
             node: progress.incarnation
             for node, progress in self.nodes.items()
