@@ -316,6 +316,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [An erased user's item joined the catalogue](bug-an-erased-user-s-item.md)
 - [Checking every field that crosses a border](every-field-that-crosses.md)
 - [What the default privacy limit cannot hide](what-the-default-cannot-hide.md)
+- [A stopped node counted as live again](bug-dead-node-came-back-as-live.md)
 
 </details>
 

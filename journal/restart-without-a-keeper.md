@@ -10,16 +10,18 @@ If most keepers restarted together while one stayed down, the site waited for th
 B and C hold the same bytes in both. A rule that goes on in the first history therefore loses an acknowledged receipt in the second.
 The log's simulation [met that](site-log.md#options) in 6 of 132 schedules. Committing on all three disks would avoid it, but any one node's failure would then stall writes.
 
-**With five keepers it now goes on without one.** Each entry, and each vote that won a term, is on three disks. One may be absent and one old, and the third still answers.
-The restart asked for every keeper only because its rule was made for three. It now spares one node if every roster that may be in force and names that node has five keepers or more, of which at most one has an empty disk.
-The absent node stays in the new roster, so quorums still meet, and the leader then replaces it as usual.
+**With five keepers it could, and we undid that.** Each entry is on three disks. One may be absent and one old, and the third still answers. Commit 11b288eb therefore went on after 5 s without one of five.
+An independent, model-run test on real nodes then lost an acknowledged load, when two of its three disks came back old and the third was 20 s late. If the power went right after the receipt, no site noticed, and a job committed with 600 of 700 rows.
+Commit 0fcbbca3 waited again wherever the settings allow two disks to be lost. That left the same silent loss at a default site, although a loss beyond the stated tolerance is promised to be reported.
 
-**Four keepers still wait,** though their quorum is three too. The absent one may have logged the removal of another, unknown to the rest. It could then win a term with one further vote, and that voter's disk may be the old one.
-The restart might pick a lower term, and the absent log would later outrank newer entries. Two absent keepers of five, as when a zone stays down, are the case of three keepers again.
+| way to keep the faster restart | why not |
+| --- | --- |
+| Commit on four of five disks | A site with two nodes down could not write, nor safely remove them. |
+| Go on only if no disk shows that it is old | A snapshot of a whole machine shows nothing. |
+| Report the loss when the late keeper returns | Jobs may have committed by then. The keeper also cannot tell an acknowledged entry from one that only it had, since it saves the commit index later. |
 
-**So does a site that may lose two disks,** for its zones or its third copy. The first rule spared a keeper there too. An independent test on real nodes then lost an acknowledged load, when two of its three disks came back old and the third was 20 s late. If the power went right after the receipt, no site noticed.
-The same test saw that a failed vote let the next one skip the 5 s wait. Each now has its own.
+The four that answer hold the same bytes whether or not the load took place, so no rule of theirs can both go on and notice. A restart waits for every keeper again.
 
-**Cost.** A fifth keeper that is over 5 s late is not heard. If two of the other four have old disks, which is beyond the promise, its newer entries are now lost where the wait would have saved them.
+**Cost.** After a power cut, one keeper that stays down stops its site until an operator runs `farspan node recover`. `tests/known/test_keepers.py` shows that.
 
-**Tests.** `tests/sitelog/test_absent_keeper.py` has seeded power cuts, the rule's edges, and five real processes.
+**Tests.** `tests/sitelog/test_absent_keeper.py` has seeded power cuts, and five real processes of which only the late one has the last entries.

@@ -1,4 +1,4 @@
-"""Four of five keepers restart a site, and lose nothing though one has an old or empty disk."""
+"""A restart waits for a late keeper, since it may have the only copy of an entry."""
 
 from random import Random
 
@@ -6,6 +6,7 @@ import pytest
 
 from farspan.client.connection import url
 from farspan.client.operator import OperatorClient
+from farspan.errors import Unavailable
 from farspan.node.api import Revocation, Revoke
 from farspan.sim.federation import Federation
 from farspan.sitelog.core import Core
@@ -13,7 +14,6 @@ from farspan.sitelog.journal import Journal, origin
 from farspan.sitelog.keepers import first_roster
 from farspan.sitelog.messages import AskVote, Poll, PollReply, Record, Roster
 from tests.sitelog.simulation import Simulation
-from tests.sitelog.test_rules import poll
 from tests.support.waiting import until
 
 ADDRESSES = dict.fromkeys("abcde", "")
@@ -28,6 +28,7 @@ class PowerCuts(Simulation):
         self.fault_gap_s, self.grace_s = 3, 0
 
     def _power_cut(self, absent):
+        self.seen["power cuts"] += 1
         others = [node for node in self.nodes.values() if node is not absent]
         for node in others:
             self.stop(node)
@@ -39,48 +40,16 @@ class PowerCuts(Simulation):
             self.stop(absent)
             self.later(self.random.uniform(2, 8), self.start, absent)
 
-    def step(self, node, message=None):
-        election = node.core and node.core.election
-        super().step(node, message)
-        if election and election.roster and node.core.leadership:
-            self.seen["without one"] += bool(election.roster.keepers.keys() - election.votes.keys())
-
 
 def test_promises_hold_through_power_cuts_that_leave_a_keeper_away():
-    sites = (site for site in map(PowerCuts, range(300)) if len(site.nodes) >= 5)
-    assert sum(site.run()["without one"] for site in sites) >= 50
+    sites = [site for site in map(PowerCuts, range(300)) if len(site.nodes) >= 5]
+    assert sum(site.run()["power cuts"] for site in sites) >= 50
 
 
-def restart(rosters, answered, empty="", **layout):
-    """Only the first roster is known to be committed."""
-    journal = Journal(origin(first_roster(ADDRESSES)))
-    for index, keepers in enumerate(rosters, 1):
-        journal.append(
-            Record(1, index, roster=Roster(ADDRESSES, dict.fromkeys(keepers, 1), **layout))
-        )
-    journal.commit_to(1)
-    election = poll(journal, dict.fromkeys(answered, 2))
-    election.replies |= {node: PollReply(node, 2, 0, 0, "yes", True) for node in empty}
-    return election.can_restart()
-
-
-def test_a_restart_spares_one_keeper_only_if_two_disks_of_every_quorum_remain():
-    assert restart(["abcde"], "abcd") and restart(["abcde"], "abc", empty="d")
-    assert not restart(["abcde"], "abc")
-    assert not restart(["abcde"], "ab", empty="cd")
-    assert not restart(["abcd"], "abc") and not restart(["abc"], "ab")
-    assert not restart(["abcde", "abce"], "abcd")
-    assert restart(["abcde", "abcd"], "abcd")
-
-
-def test_a_site_that_may_lose_two_disks_spares_nobody():
-    assert not restart(["abcde"], "abcd", copies=3)
-    assert not restart(["abcde"], "abcd", zones=dict(zip("abcde", "xxyyz", strict=True)))
-
-
-def test_each_vote_without_a_keeper_follows_its_own_wait():
+def votes_without_e(keepers):
+    """When a restarted node calls for votes, in half a minute in which none is given."""
     journal, votes_s = Journal(origin(first_roster(ADDRESSES))), {}
-    journal.append(Record(1, 1, roster=Roster(ADDRESSES, dict.fromkeys(ADDRESSES, 1))))
+    journal.append(Record(1, 1, roster=Roster(ADDRESSES, dict.fromkeys(keepers, 1))))
     journal.commit_to(1)
     core = Core("a", 2, journal, Random(0), lambda: 0)
     for tick in range(300):
@@ -90,16 +59,24 @@ def test_each_vote_without_a_keeper_follows_its_own_wait():
                 core.receive(PollReply(node, 2, 1, sent.nonce, "yes", False))
             elif isinstance(sent, AskVote):
                 votes_s.setdefault(sent.term, tick / 10)
-    first_s, second_s, *_ = votes_s.values()
+    return list(votes_s.values())
+
+
+def test_no_vote_is_called_without_one_of_five_keepers():
+    assert not votes_without_e("abcde")
+
+
+def test_each_vote_without_a_node_that_is_no_keeper_follows_its_own_wait():
+    first_s, second_s, *_ = votes_without_e("abc")
     assert min(first_s, second_s - first_s) >= Core.members_grace_s
 
 
 @pytest.mark.parametrize("spoil", ["wipe", "roll_back"])
-def test_four_real_nodes_restart_without_their_leader(tmp_path, spoil):
-    def revoke(*serials):
+def test_a_late_keeper_saves_what_every_other_disk_has_lost(tmp_path, spoil):
+    def revoke(*serials, **options):
         for serial in serials:
             sites.connect("a").request(
-                "POST", url("revocations"), json=Revoke(site="a", serial=serial)
+                "POST", url("revocations"), json=Revoke(site="a", serial=serial), **options
             )
 
     def held(node):
@@ -117,9 +94,11 @@ def test_four_real_nodes_restart_without_their_leader(tmp_path, spoil):
         others = [node for node in sites.nodes("a") if node != leader]
         sites.kill("a")
         getattr(sites, spoil)("a", others[0])
-        for node in others:
-            sites.start("a", node)
-        revoke("4")
+        for node in others[1:]:
+            sites.roll_back("a", node)
+        with pytest.raises(Unavailable):
+            revoke("4", retry_s=3 * Core.members_grace_s)
         sites.start("a", leader)
         sites.wait_ready()
+        revoke("4")
         assert all(held(node) == set("1234") for node in sites.nodes("a"))

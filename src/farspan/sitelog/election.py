@@ -5,7 +5,6 @@ There are three ways to win, tried in this order:
 1. A majority of the keepers, in the incarnations that the roster names.
 2. Every keeper's node, in any incarnation. This restarts a site whose keepers have restarted.
    Each committed entry is on two or more of their disks, so one may be old or empty.
-   Among five keepers it is on three, so one of those may also be absent.
 3. Whoever answers, after an operator's recovery command.
 
 A site that is restored or rebuilt counts its terms again, so a disk from before that may hold a
@@ -20,7 +19,7 @@ from msgspec.structs import replace
 
 from farspan.placement import Placement
 from farspan.sitelog.journal import Journal
-from farspan.sitelog.keepers import MAX_KEEPERS, MIN_KEEPERS, is_strict, spread_keepers
+from farspan.sitelog.keepers import MIN_KEEPERS, spread_keepers
 from farspan.sitelog.leadership import LARGE_SITE
 from farspan.sitelog.messages import PollReply, Roster
 
@@ -49,25 +48,7 @@ class Election:
         """The nodes without which way 2 could miss a committed entry."""
         if self._journal.last == 0:
             return set(self._journal.roster.addresses)
-        keepers = {node for roster in self._journal.open_rosters() for node in roster.keepers}
-        absent = keepers - self.replies.keys()
-        return keepers - absent if len(absent) == 1 and self._can_spare(*absent) else keepers
-
-    def _can_spare(self, node: str) -> bool:
-        """Whether the other keepers know all that this one does, though one disk is old or empty.
-
-        Four keepers are too few. The absent one may have removed another, unknown to the rest, and
-        then have won a term with the vote of the old disk alone. Five are too few where a zone or
-        a third copy allows two disks to be old.
-        """
-        rosters = [roster for roster in self._journal.open_rosters() if node in roster.keepers]
-        empty = {name for name, reply in self.replies.items() if reply.empty}
-        return all(
-            len(roster.keepers) >= MAX_KEEPERS
-            and not is_strict(roster.placement)
-            and len(empty & roster.keepers.keys()) <= 1
-            for roster in rosters
-        )
+        return {node for roster in self._journal.open_rosters() for node in roster.keepers}
 
     def audience(self, node: str, forced: bool) -> set[str]:
         """Whom a node polls. A large site's first start is left to its keepers.
@@ -123,7 +104,7 @@ class Election:
         # before the vote began, and cannot be helping another candidate.
         self._electorate = {node: self.replies[node].incarnation for node in self.needed()}
         roster = self._journal.roster
-        keepers = {node: self._electorate.get(node, old) for node, old in roster.keepers.items()}
+        keepers = {node: self._electorate[node] for node in roster.keepers}
         self.roster = replace(roster, keepers=keepers, forced=False, eras=self._eras())
 
     def plan_force(self) -> None:

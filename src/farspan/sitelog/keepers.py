@@ -58,7 +58,7 @@ def next_roster(
     others = [node for node in keepers if node != leader]
     leaving = silent + [node for node in others if node in roster.draining or node in failing]
 
-    strict = is_strict(placement)
+    strict = _is_strict(placement)
     if strict and len(keepers) < wanted and _candidates(placement, keepers, working):
         unwanted = []  # one gap at a time, so that the quorum never falls to two of three
     else:
@@ -84,7 +84,7 @@ def next_roster(
 def is_awaited(roster: Roster, node: str) -> bool:
     """Whether the site is short of keepers, and a node that is none could be one."""
     placement = roster.placement
-    least = keepers_wanted(placement) if is_strict(placement) else MIN_NODES
+    least = keepers_wanted(placement) if _is_strict(placement) else MIN_NODES
     return len(roster.keepers) < least and bool(_candidates(placement, roster.keepers, [node]))
 
 
@@ -126,7 +126,7 @@ def _changed(roster: Roster, change: Change, live: Mapping[str, int]) -> Roster:
     return after
 
 
-def is_strict(placement: Placement) -> bool:
+def _is_strict(placement: Placement) -> bool:
     """Whether fewer keepers would break a promise of the site's settings."""
     shared = MIN_ZONES <= placement.zone_count < len(placement.nodes)
     return shared or placement.copies > MIN_COPIES
