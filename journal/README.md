@@ -236,6 +236,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [An old client's many picks passed the memory budget](bug-old-clients-picks.md)
 - [Two signals for bots failed on unusual versions](bug-signals-of-unusual-versions.md)
 - [A later export was refused if the earlier one committed just then](bug-later-matrix-refused-in-a-race.md)
+- [An emptied part dropped its users, and an export that was written twice was summed](bug-files-that-may-lack-lines.md)
 
 </details>
 

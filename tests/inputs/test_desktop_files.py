@@ -65,14 +65,6 @@ def test_a_copy_does_not_count_twice_whatever_it_is_called(tmp_path, copy):
     assert read(tmp_path) == {"zoë": {"a": 7}}
 
 
-def test_two_writes_of_pandas_are_not_summed_silently(tmp_path, caplog):
-    frame = pd.DataFrame({"user": ["u"], "item": "a", "plays": 1, "region": "eu"})
-    for writes in 1, 2:
-        frame.to_parquet(tmp_path, partition_cols=["region"])
-        assert read(tmp_path) == {"u": {"a": writes}}
-        assert ("two writes are summed" in caplog.text) == (writes == 2)
-
-
 @pytest.mark.parametrize("text", ["ann,2027-01-05\nbo,web\n", "ann\t1\nbo\t2\n", '"ann"\n"bo"\n'])
 @pytest.mark.parametrize("names", [_items, lambda path: _keys([], path)], ids=["items", "keys"])
 def test_a_table_is_no_list_of_names(tmp_path, text, names):

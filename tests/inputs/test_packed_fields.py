@@ -57,3 +57,21 @@ def test_a_list_shows_without_a_catalogue(items):
 )
 def test_titles_paths_and_composite_ids_are_no_lists(items):
     assert [item for row in read(table(items)).values() for item in row].count(items[-1]) == 1
+
+
+@pytest.mark.parametrize("items", ["jazz|soul", "12|34|56", '"jazz,soul"', "jazz;soul\nbo,folk"])
+def test_a_list_shows_in_a_file_with_one_line_for_each_user(tmp_path, items):
+    with pytest.raises(BadInput, match=r"line 2: .* is a list of items"):
+        read(write(tmp_path, "plays.csv", f"user,item\nann,{items}\n"))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "user,item\nann,shoe|red\nann,hat|blue\n",
+        "user,item,plays\nann,shoe|red,2\n",
+        'user,item\nann,"10,000 Maniacs"\nbo,"Earth, Wind & Fire"\n',
+    ],
+)
+def test_a_file_of_entries_may_have_such_names(tmp_path, text):
+    assert "ann" in read(write(tmp_path, "plays.csv", text))

@@ -31,6 +31,7 @@ def checksums(text):
 def open_full(folder, **options):
     sources = open_sources(folder, ReadOptions(**options), full=True)
     assert not any(each.beside_empty for each in sources)  # which would stop a correction
+    return sources
 
 
 @pytest.mark.parametrize(
@@ -86,9 +87,9 @@ def test_a_cut_is_found_anywhere_if_the_export_gives_the_length(tmp_path, size, 
         {"0.csv": ENDED, "1.csv": "", ".1.csv.crc": checksums("")},
     ],
 )
-def test_a_full_load_takes_the_empty_parts_that_jobs_write(tmp_path, files, caplog):
-    open_full(export(tmp_path, files), format="csv")
-    assert ("counts as no rows" in caplog.text) == (".1.csv.crc" not in files)
+def test_a_full_load_takes_the_empty_parts_that_jobs_write(tmp_path, files):
+    sources = open_full(export(tmp_path, files), format="csv")
+    assert bool(sources[0].doubts) == (".1.csv.crc" not in files)
     assert read(tmp_path, format="csv") == {"u1": {"7": 12}}
 
 

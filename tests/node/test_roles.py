@@ -41,6 +41,7 @@ ALLOWED = {
         "POST /v1/datasets/{dataset}/awaited",
         "GET /v1/datasets/{dataset}/awaited",
         "POST /v1/datasets/{dataset}/erased",
+        "POST /v1/datasets/{dataset}/lacking",
         "GET /v1/datasets/{dataset}/loads",
         "POST /v1/datasets/{dataset}/loads",
         "PUT /v1/datasets/{dataset}/loads/{load}/batches/{number}",

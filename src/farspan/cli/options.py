@@ -135,6 +135,9 @@ def _reading(
     verbatim_ids: Annotated[
         bool, Option("--verbatim-ids", help=r"Accept ids that look damaged, like 7.0 or \N.")
     ] = False,
+    trust_files: Annotated[
+        bool, Option("--trust-files", help="Accept files that may be cut short or written twice.")
+    ] = False,
 ) -> ReadOptions:
     return checked(ReadOptions, **locals())
 

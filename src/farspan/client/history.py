@@ -14,6 +14,7 @@ from msgspec import Struct, structs
 
 from farspan.client import loading, streams
 from farspan.client.connection import Connection
+from farspan.client.doubts import check_drops_nobody, doubt_about
 from farspan.client.loading import Loaded, OnProgress, Run, Skipped
 from farspan.client.new_items import add_unknown_items
 from farspan.client.rows import RowsClient
@@ -96,13 +97,14 @@ def ingest_history(
         expired += sum(len(lines) for day in sorted(days) if day < first for lines in days.pop(day))
         if expired and not days:
             raise BadInput(f"every line is of a day before {first}, where dataset {dataset} begins")
-        saved = _save(client, dataset, days, first, columns, run, key_prefix, on_progress)
+        saved = _save(client, dataset, sources, days, first, columns, run, key_prefix, on_progress)
         return structs.replace(saved, expired_lines=saved.expired_lines + expired, readings=chosen)
 
 
 def _save(
     client: RowsClient,
     dataset: str,
+    sources: Sequence[Source],
     days: dict[date, list[pa.RecordBatch]],
     first: date,
     columns: Columns,
@@ -138,8 +140,11 @@ def _save(
     trial = partial(client.begin_history, dataset, request, trial=True)
     unlike = loading.false_repeats(client, dataset, run, trial, lambda load: lines_of(load.day))
     request = structs.replace(request, unlike=unlike)
-    if width > columns.count:  # new items stay for good
-        client.begin_history(dataset, request, trial=True)
+    doubt = doubt_about(sources) if run.full or run.correct else None
+    if doubt or width > columns.count:  # new items stay for good
+        for load in client.begin_history(dataset, request, trial=True):
+            if doubt:
+                check_drops_nobody(client, dataset, load, lines_of(load.day), doubt)
     parts = ((day, lines_of(day)) for day in days)
     added = add_unknown_items(client, dataset, columns, width, parts)
     client.await_items(dataset, columns.new.texts.to_pylist())

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from farspan.client import streams
 from farspan.client.connection import Connection
+from farspan.client.doubts import check_drops_nobody, doubt_about
 from farspan.client.new_items import add_unknown_items
 from farspan.client.rows import RowsClient, as_day, random_id
 from farspan.errors import BadInput, Conflict, Unavailable
@@ -313,11 +314,14 @@ def try_out(client: RowsClient, dataset: str, staged: Staged, run: Run) -> None:
     """Raise what the site would, before anything is changed. Even new items stay for good."""
     if run.full and not len(staged):
         raise BadInput("a full load without a single row would remove every row")
-    doubt = missing_rows(staged.sources) if run.correct else None
-    if doubt or staged.width > staged.columns.count:
+    missing = missing_rows(staged.sources) if run.correct else None
+    doubt = doubt_about(staged.sources) if run.full or run.correct else None
+    if missing or doubt or staged.width > staged.columns.count:
         load = begin(client, dataset, staged, run, trial=True)
-        if doubt and load.corrects and not load.committed:
-            raise doubt
+        if missing and load.corrects and not load.committed:
+            raise missing
+        if doubt:
+            check_drops_nobody(client, dataset, load, staged, doubt)
 
 
 def missing_rows(sources: Sequence[Source]) -> BadInput | None:

@@ -25,6 +25,7 @@ from farspan.rows.api import (
     HistoryRequest,
     Holdings,
     Items,
+    KeyRange,
     Keys,
     Load,
     LoadRequest,
@@ -161,6 +162,10 @@ class RowsClient:
                 return None
             found += [first + position for position in own]
         return found
+
+    def lacks_rows(self, dataset: str, keys: KeyRange) -> bool:
+        """Whether other keys in their buckets have rows."""
+        return self._call("POST", url("datasets", dataset, "lacking"), bool, json=keys)
 
     def begin_load(self, dataset: str, request: LoadRequest, trial: bool = False) -> Load:
         """Begin a load, or find it again. A `trial` gives the same answer, and changes nothing."""

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from farspan.errors import BadInput
 from farspan.inputs.entries import Entries, Source, check_position, convert, reject
 from farspan.inputs.ids import as_texts, check_ids, distinct_in_any_order, scramble
-from farspan.inputs.lists import lists_among
+from farspan.inputs.lists import SAMPLE, lists_among
 from farspan.inputs.names import Names
 from farspan.inputs.options import UnknownItems
 from farspan.specs import MAX_COLUMNS
@@ -95,10 +95,10 @@ class Columns:
         if (unknown := columns < 0).any():
             if self.count and source.heading and source.heading.by_order and unknown.mean() > 0.5:
                 self._check_not_swapped(entries)
-            may_be_sent = self.unknown_items != "skip" and not source.verbatim
-            if may_be_sent and (listed := next(lists_among(items, self._known), None)):
-                first = int(np.argmax(positions == pc.index(items, listed).as_py()))
-                raise BadInput(f"{entries.where(first)}: the item {listed!r:.80} {LISTED}")
+            if self.unknown_items != "skip" and not source.verbatim:
+                for listed in lists_among(items, self._known, _may_be_rows(source, entries)):
+                    first = int(np.argmax(positions == pc.index(items, listed).as_py()))
+                    raise BadInput(f"{entries.where(first)}: the item {listed!r:.80} {LISTED}")
             if self.unknown_items == "refuse":
                 cause = "the item {!r} is not in the dataset's catalogue" + HINT
                 reject(
@@ -137,6 +137,13 @@ class Columns:
                 self.new = self.new.plus(more)
             numbers[missing] = late
         return numbers
+
+
+def _may_be_rows(source: Source, entries: Entries) -> bool:
+    """Whether a file may have each user's whole row on one line."""
+    if not source.identity or source.syntax_given or len(source.roles) > 2:
+        return False
+    return len((users := entries.keys[:SAMPLE]).unique()) == len(users)
 
 
 def item_numbers(entries: Entries) -> NDArray[Any]:

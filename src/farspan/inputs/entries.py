@@ -1,6 +1,6 @@
 """The form that every reader produces: a stream of entries that remember where they stood."""
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple, TypeAlias
 
@@ -58,6 +58,9 @@ class Source:
     identity: object = None  # of its file or table, and of the ids or value that folders add
     beside_empty: str = ""  # says which folder or file of its load may be empty by mistake
     of_empty_task: bool = False  # a part of no bytes, as a job leaves that writes no headers
+    # Why files of its load may lack lines, though they may be sound. Reading them adds to this.
+    doubts: Collection[str] = ()
+    syntax_given: bool = False  # options say which of its marks are text
     verbatim: bool = False  # its ids are taken as they are written
     maybe_spent: bool = False  # a stream without rows, as one is that has been read before
     counts_from_0: bool = False  # an svmlight file's size line says so, unless an option does

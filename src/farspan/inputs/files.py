@@ -49,6 +49,7 @@ class File:
     finished: bool = False  # its writer left a marker that says so
     beside: Collection[str] = ()  # the names in its folder
     listed_bytes: int | None = None  # its size in its export's manifest
+    doubts: set[str] = field(default_factory=set)  # of its load; see `Source`
     decimal_marks: dict[str, str] = field(default_factory=dict)  # of its load; see `Numbers`
     table_versions: dict[object, int] = field(default_factory=dict)  # of its load's Delta tables
 

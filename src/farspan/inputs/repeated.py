@@ -1,6 +1,5 @@
 """Files of one load that hold the same lines, which would count twice."""
 
-import logging
 import os
 import re
 from collections import defaultdict
@@ -20,10 +19,7 @@ COPY = (
     r"(?=\.[^/]*$)"
 )
 PERIOD = r"[\W_]*\d{4}([-_.]?\d\d){0,2}[\W_]*"
-ARROW_PART = r"(.*)/([\da-f]{32})-\d+\.parquet"  # pandas and pyarrow draw the name for each write
 _MOST_ALIKE = 100  # files of one size to compare each with, since all shards may have that size
-
-logger = logging.getLogger(__name__)
 
 
 def check_no_repeats(sources: Sequence[Source]) -> None:
@@ -33,7 +29,6 @@ def check_no_repeats(sources: Sequence[Source]) -> None:
     _check_no_copies([each.name for each in files])
     _check_no_renamed_copies(files)
     _check_one_set_of_shards([each.name for each in files])
-    _warn_of_two_writes([each.name for each in files])
 
 
 def _check_each_once(sources: Sequence[Source]) -> None:
@@ -87,16 +82,6 @@ def _start_alike(one: Source, other: Source) -> bool:
     if a is None or b is None or not len(a.values):
         return False
     return bool(a.keys == b.keys and a.items == b.items and np.array_equal(a.values, b.values))
-
-
-def _warn_of_two_writes(names: Sequence[str]) -> None:
-    """pandas leaves an earlier export's files in place. An intended append looks the same."""
-    writes: dict[str, str] = {}
-    for found in filter(None, (re.fullmatch(ARROW_PART, name) for name in names)):
-        if writes.setdefault(found[1], found[2]) != found[2]:
-            advice = "if the later was to replace the earlier, remove the earlier's files"
-            logger.warning("%s: warning: the lines of two writes are summed; %s", found[1], advice)
-            return
 
 
 def _check_one_set_of_shards(names: Sequence[str]) -> None:

@@ -1,6 +1,5 @@
 """Opens whatever a user hands over: files, folders of files, matrices and tables."""
 
-import logging
 import os
 import re
 import zipfile
@@ -34,6 +33,7 @@ from farspan.inputs.matrix_market import open_matrix_market
 from farspan.inputs.options import Format, ReadOptions, UsersOnly
 from farspan.inputs.partitions import day_of_path, states_day
 from farspan.inputs.repeated import check_no_repeats
+from farspan.inputs.rewrites import check_written_once
 from farspan.inputs.roles import is_time
 from farspan.inputs.svmlight import open_svmlight
 from farspan.inputs.tables import open_arrow, open_frame, open_parquet
@@ -74,8 +74,6 @@ DAMAGE = (
     pa.ArrowException,
 )
 
-logger = logging.getLogger(__name__)
-
 
 def open_sources(
     data: Any, options: ReadOptions, full: bool = False, users_only: bool = False
@@ -87,7 +85,7 @@ def open_sources(
     options = UsersOnly(**msgspec.structs.asdict(options)) if users_only else options
     parts = list(_flattened(data))
     walker = Walker((shown(part) for part in parts if isinstance(part, str | os.PathLike)), full)
-    shared: Shared = {"decimal_marks": {}, "table_versions": {}}
+    shared: Shared = {"decimal_marks": {}, "table_versions": {}, "doubts": set()}
     sources = [source for part in parts for source in _open(part, options, walker, shared)]
     check_no_rewrite([each.name for each in sources if each.identity])
     check_no_repeats(sources)
@@ -97,10 +95,10 @@ def open_sources(
     check_same_columns(sources, options)
     if (empty := walker.empty or _doubtful_part(sources)) and full:
         raise may_have_failed(empty)
-    if full and (unproven := [each.name for each in sources if each.of_empty_task]):
-        advice = "if a failed copy has emptied it, copy it again and repeat this load"
-        logger.warning("%s: warning: this empty part counts as no rows; %s", unproven[0], advice)
-    return [replace(each, beside_empty=empty, verbatim=options.verbatim_ids) for each in sources]
+    if not (options.trust_files or users_only):
+        check_written_once(sources)
+    doubts, verbatim = () if options.trust_files else shared["doubts"], options.verbatim_ids
+    return [replace(each, beside_empty=empty, doubts=doubts, verbatim=verbatim) for each in sources]
 
 
 def _doubtful_part(sources: Sequence[Source]) -> str:
@@ -229,6 +227,8 @@ def _open_file(file: File, options: ReadOptions) -> Source:
             f"the name {file} does not show its format; give --format as one of "
             + ", ".join(FORMATS)
         )
+    if kind == "mtx":  # it counts its own lines
+        file = replace(file, doubts=set())
     try:
         source = _opened(file.name, kind, partial(FORMATS[kind][0], file, options))
     except BadInput:
@@ -254,6 +254,7 @@ def _open_empty(file: File, kind: Format | None, is_whole: bool) -> Source:
         return _no_rows(file.name)
     is_plain = kind in ("csv", "svmlight") and not file.compression  # any other has some bytes
     if file.finished and is_plain and (is_usual := may_be_left_empty(file)) is not False:
+        file.doubts.add(f"{file} is empty, as a failed copy may have left it")
         return replace(
             _no_rows(file.name), beside_empty=f"{file} is empty", of_empty_task=bool(is_usual)
         )

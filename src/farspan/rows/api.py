@@ -338,6 +338,21 @@ class Keys(Spec, frozen=True, kw_only=True):
     day: date | None = None  # of the load that has them, or its `as_of`
 
 
+class KeyRange(Spec, frozen=True, kw_only=True):
+    """All keys that a load has in some buckets, and the stored rows to compare them with."""
+
+    hashes: Annotated[list[int], Meta(max_length=MAX_ITEMS)]
+    buckets: tuple[int, int]  # from the first up to the second
+    day: date | None = None
+    load: BatchId | None = None  # only the rows that this load has saved
+
+    def __post_init__(self) -> None:
+        if not 0 <= self.buckets[0] < self.buckets[1] <= BUCKETS:
+            raise BadInput(f"the buckets are {self.buckets}; they must ascend from 0 to {BUCKETS}")
+        if not all(0 <= each < 2**64 for each in self.hashes):
+            raise BadInput("a key's hash must be an unsigned 64-bit integer")
+
+
 class JsonRow(Spec, frozen=True, kw_only=True):
     key: str | int
     columns: list[Annotated[int, Meta(ge=0, lt=COLUMN_LIMIT)]] = field(default_factory=list)

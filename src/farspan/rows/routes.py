@@ -20,6 +20,7 @@ from farspan.rows.api import (
     Found,
     HistoryRequest,
     Items,
+    KeyRange,
     Keys,
     LoadName,
     LoadRequest,
@@ -31,6 +32,7 @@ from farspan.rows.api import (
     WindowDays,
 )
 from farspan.rows.batch import MAX_BATCH_BYTES, Batch
+from farspan.rows.reading.lacking import lacks_rows
 from farspan.rows.segments.segment import hash_keys
 from farspan.rows.table.erasures import barred, marks_of
 from farspan.rows.texts import MAX_TEXT_BYTES, Texts
@@ -223,6 +225,11 @@ def add_routes(rows: "RowService") -> None:
         await host.log.sync()
         bars = list(rows.store.state.ledger(dataset).bars)
         return await host.io(positions) if bars else None
+
+    @route("POST", "/lacking", "loader")
+    async def find_lacking(request: web.Request, dataset: str) -> object:
+        keys = await read_json(request, KeyRange, MAX_LOAD_JSON_BYTES)
+        return await lacks_rows(rows.store, dataset, keys)
 
     @route("GET", "/loads", "loader")
     async def list_loads(request: web.Request, dataset: str) -> object:

@@ -1,0 +1,35 @@
+"""pandas leaves the files of an earlier write, whether the next one replaces or extends it."""
+
+import pandas as pd
+import pytest
+
+from farspan.errors import BadInput
+from farspan.inputs import rewrites
+from tests.inputs.support import read
+
+
+def write(folder, users, plays=1, region="eu"):
+    frame = pd.DataFrame({"user": users, "item": "jazz", "plays": plays, "region": region})
+    frame.to_parquet(folder, partition_cols=["region"])
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [([0], [0]), (range(900), range(800, -100, -1)), (range(300), range(3000))],
+    ids=["corrected", "in another order", "grown"],
+)
+def test_an_export_that_was_written_again_is_refused(tmp_path, monkeypatch, first, second):
+    monkeypatch.setattr(rewrites, "SAMPLE", 500)
+    write(tmp_path, first, 30)
+    write(tmp_path, second, 3)
+    with pytest.raises(BadInput, match=r"would count twice; .* --trust-files"):
+        read(tmp_path)
+    assert read(tmp_path, trust_files=True)["0"] == {"jazz": 33}
+
+
+def test_appended_lines_and_partitions_are_summed(tmp_path):
+    write(tmp_path, range(100))
+    write(tmp_path, range(70, 170))
+    write(tmp_path, range(100), region="us")
+    rows = read(tmp_path)
+    assert [rows[user]["jazz"] for user in ("0", "70", "169")] == [2, 3, 1]
