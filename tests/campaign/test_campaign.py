@@ -5,6 +5,7 @@ from collections.abc import Callable
 from datetime import timedelta
 from pathlib import Path
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -44,6 +45,7 @@ from tests.campaign.record import (
 
 FAULTS = 10
 SEED = 1
+STALL_S = 20.0
 
 
 @pytest.fixture(scope="module")
@@ -82,6 +84,21 @@ def test_the_campaign_reaches_what_it_checks(folder):
     reasons = [status.reason or "" for status in facts.endings.values()]
     assert any("byte cap" in reason for reason in reasons)
     assert any("deadline" in reason and facts.setup.sites[-1] in reason for reason in reasons)
+
+
+def test_no_job_stalls_before_the_first_crash(folder):
+    """A busy machine doubles a job's time, but only a stall leaves a long silence in it."""
+    facts = Facts(record := Record(folder))
+    crash = next(fault for fault in record.of(Fault) if fault.kind == "crash in a job")
+    begun = {job: s for job, (s, _) in facts.submissions.items() if s < crash.start_s}
+    assert len(begun) == 6
+    healed_s = [fault.end_s for fault in record.of(Fault) if fault.end_s < crash.start_s]
+    sent_s = [
+        min(line.time_us for line in lines) / 1e6 - facts.setup.wall_offset_s
+        for (job, *_), lines in facts.messages.items()
+        if job in begun
+    ]
+    assert np.diff(sorted([*begun.values(), *healed_s, *sent_s])).max() < STALL_S
 
 
 def _last(record: Record, kind: type, having: str) -> Event:

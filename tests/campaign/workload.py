@@ -131,7 +131,7 @@ class Workload:
         self._job_numbers = itertools.count(1)
         self._begun_s: dict[str, float] = {}  # by job
         self._seen: set[tuple[str, ...]] = set()
-        self._give_up_s = time.monotonic() + HEAL_S
+        self._start_the_clock()
         self._ending = threading.Event()
         self._declare({c.site: Client(p) for c, p in zip(connections, profiles, strict=True)})
         self.nights = Nights(self, record)
@@ -159,7 +159,7 @@ class Workload:
             try:
                 yield
             finally:
-                self._give_up_s = time.monotonic() + HEAL_S
+                self._start_the_clock()
                 self._ending.set()
         for future in futures:
             future.result()
@@ -168,11 +168,12 @@ class Workload:
     def run_nights(self, steps: Sequence[tuple[str, AbstractContextManager[None]]]) -> None:
         """Outside `running`: take these steps, each under its fault."""
         for kind, fault in steps:
-            self._give_up_s = time.monotonic() + HEAL_S
+            self._start_the_clock()
             self.nights.step(kind, fault)
 
     def while_a_node_lags(self, fault: AbstractContextManager[None]) -> None:
         """Commit a version behind the back of a node at the last site, and then ask each there."""
+        self._start_the_clock()
         site = self.members[-1]
         with fault:
             self.wave([(self.sites[0], self._plain, None)])
@@ -181,7 +182,7 @@ class Workload:
 
     def while_a_node_crashes(self, fault: AbstractContextManager[None]) -> None:
         """A warm job on a few new rows must commit without that node."""
-        self._give_up_s = time.monotonic() + HEAL_S
+        self._start_the_clock()
         for site in self.members:
             self._load_one(site)
         with fault:
@@ -189,11 +190,13 @@ class Workload:
 
     def while_a_link_is_cut(self, fault: AbstractContextManager[None]) -> None:
         """A job must commit through a relay, before the link heals."""
+        self._start_the_clock()
         with fault:
             self.wave([(self.sites[0], self._plain, None)])
 
     def while_one_site_cannot_hold(self, fault: AbstractContextManager[None]) -> None:
         """Read at the home while only it holds a version, and then cancel that job."""
+        self._start_the_clock()
         home, job, request = self.sites[0], self._job_id(), self._plain
         with fault:
             self._submit(home, job, request)
@@ -207,6 +210,7 @@ class Workload:
 
         A private job sends that much only under a first job's allowance.
         """
+        self._start_the_clock()
         self.renew_budgets()
         request = self._capped(1)
         with fault:
@@ -214,6 +218,7 @@ class Workload:
 
     def while_cut_off(self, site: str, fault: AbstractContextManager[None]) -> None:
         """Submit two jobs while `site` is cut off: one must wait, and one time out."""
+        self._start_the_clock()
         home, plain = self.sites[0], self._plain
         late, patient = self._job_id(), self._job_id()
         with fault:
@@ -224,6 +229,9 @@ class Workload:
             self._insist(site, "a read while cut off", lambda: self._fetch(site, plain.model))
         self._follow(home, late)
         self._follow(home, patient)
+
+    def _start_the_clock(self) -> None:
+        self._give_up_s = time.monotonic() + HEAL_S
 
     def _insist(self, site: str, what: str, attempt: Callable[[], T | None]) -> T | None:
         """Try until the attempt gives something, or it is too long since the faults ended."""

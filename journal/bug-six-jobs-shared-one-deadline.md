@@ -1,0 +1,15 @@
+# Six jobs of the fault campaign shared one deadline
+
+**Found by** CI, which failed with "site2 never came to progress of campaign1-j6".
+
+**How it showed.** The campaign gave up on its sixth job 9 s after submitting it. The job was sending a message at least every 2 s, and later committed.
+
+**Cause.** The test was wrong. It allows 120 s for the work under each fault, but its first five faults never started that clock again. The set-up and six jobs therefore shared one deadline. On a moderately busy machine they took 101 s at 0.7.0, 113 s at 0.8.0 and 119 s after that. Most of the growth is in the sixth job, which runs until it meets a byte cap that has grown from 6 to 11 MB with the estimate. In CI, which starts its heaviest tests together, the first job took 44 s and not 22.
+
+The same failure had shown twice on a very busy machine. It was put down to the load, and nobody measured how little room was left without it.
+
+**Fix.** Each fault starts the clock, as the later ones always did. The shared deadline also caught any stall of over about 20 s in those jobs. A new test keeps that: no 20 s may pass there without a submission, the end of a fault or a new message.
+
+**Cost.** Jobs that get evenly slower no longer fail this test until one takes 120 s.
+
+**Tests.** `test_no_job_stalls_before_the_first_crash` in `tests/campaign`, under both policies.
