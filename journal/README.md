@@ -387,6 +387,9 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Two ways in which a restore hid exposure](bug-unwitnessed-exposure.md)
 - [What a restored site had forgotten undid what it did next](bug-the-forgotten-past-returns.md)
 - [What no recovery can do](limits-of-recovery.md)
+- [A recovering site still guessed, and revived an erased user](bug-a-guess-revived-an-erased-user.md)
+- [An old erasure took a user's new rows in the next dataset](bug-an-old-erasure-took-new-rows.md)
+- [A site that had gone back hid its first backup](bug-the-first-backup-was-hidden.md)
 
 </details>
 

@@ -26,7 +26,7 @@
 **Left.** One erasure without an id, followed by the readmission, is the documented replay, and is taken for it. If it was a new request, and the operator skips the lost erasure that both the records and the list show, the user comes back.
 Likewise, a key's only erasure counts as older than a readmission without a note.
 So does every erasure if no witness has kept its past. We first asked there too, and that stopped a lone site's exact replay in `tests/inputs/test_random_loaders.py`.
-`tests/known/test_restores.py` shows both. After two restores to one backup without ids, about one history in 500 lists a step once too often.
+[A later fix](bug-a-guess-revived-an-erased-user.md) removed these guesses. After two restores to one backup without ids, about one history in 500 lists a step once too often.
 
 **Cost.** A replay that uses other ids, or sends one list twice without any, stops at the readmission with a question.
 

@@ -230,11 +230,12 @@ async def test_a_chosen_version_that_is_lost_with_its_site_holds_up_no_job(stage
         assert "no site has it" in str(refusal)
 
 
-@pytest.mark.parametrize("again", [False, True])
+@pytest.mark.parametrize("past", ["nothing", "backup", "restore"])
 @on_stage()
-async def test_a_forgotten_backup_shows_an_unnoticed_restore(stage, store, again, by_snapshot):  # noqa: F811
-    await backups(stage, "b").back_up(store)
-    if again:
+async def test_a_forgotten_backup_shows_an_unnoticed_restore(stage, store, past, by_snapshot):  # noqa: F811
+    if past != "nothing":
+        await backups(stage, "b").back_up(store)
+    if past == "restore":
         await wipe(stage, "b")
         await backups(stage, "b").restore(store)
         await resume(stage, "b")

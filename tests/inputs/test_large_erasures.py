@@ -3,6 +3,7 @@
 import pytest
 
 from farspan.errors import Conflict, NotReady
+from farspan.rows.commands.datasets import Delete
 from farspan.rows.commands.loads import DropIdleLoads
 from tests.inputs.site import LINES, TODAY, USERS
 from tests.rows.support import disks_with
@@ -80,3 +81,14 @@ def test_a_longer_list_under_its_id_takes_the_place_of_a_dead_run(site, gate):
     gate.die_before(2, site.load, LINES, seal="night", **ERASE)
     assert not site.load([*LINES, ("more", "a", 1)], seal="night", **ERASE).seal_held
     assert not site.ledger.open_loads
+
+
+def test_its_rerun_in_the_next_dataset_of_the_name_undoes_no_readmission(site):
+    site.declare()
+    site.load(LINES, **ERASE)
+    site.call(site.service.store.table.propose(Delete("d", 2**30, keeps_bars=True)))
+    site.declare()
+    site.client.readmit("d", ["u1"], TODAY)
+    site.load(back := [("u1", "a", 1)], as_of=TODAY)
+    site.load(LINES, **ERASE)
+    site.check(back)

@@ -65,6 +65,7 @@ class Operator:
         self.site, self.gate, self.window, self.store = site, gate, window, store
         self.chance, self.books, self.runs = random.Random(seed), Books(), []
         self.loading, self.replay, self.tally = False, False, Counter()
+        self.repeats = []  # the erasures of a replay, which a lone site cannot tell from new ones
         self.backed_up, self.since = None, []  # the books at the last backup, and what followed it
 
     def step(self):
@@ -136,7 +137,7 @@ class Operator:
             was_loading, self.loading, self.replay = self.loading, True, True
             for change, *arguments in lost:
                 change(*arguments) if change == self._run else self._do(change, *arguments)
-            self.loading, self.replay = was_loading, False
+            self.loading, self.replay, self.repeats = was_loading, False, []
             insist("its return", partial(OperatorClient(admin).resume, Resume(rows="reloaded")))
         self.tally["restored"] += 1
 
@@ -151,10 +152,12 @@ class Operator:
         self.books.commit(Open(run, len(self.books.writes)))
 
     def _erase(self, users, within_s):
-        assert self.site.client.erase("d", users, within_s).found == self.books.erase(users)
+        receipt = self.site.client.erase("d", users, within_s)
+        assert receipt.found == self.books.erase(users)
+        self.repeats += [receipt.batch_id] * self.replay
 
     def _readmit(self, users, day):
-        self.site.client.readmit("d", users, day)
+        self.site.client.readmit("d", users, day, after=self.repeats)
         self.books.readmit(users, day)
 
     def _lines(self):

@@ -1,6 +1,7 @@
 """Through any number of losses, each key ends as the requests in their first order leave it."""
 
 import random
+from contextlib import suppress
 from datetime import date
 from itertools import count
 
@@ -166,6 +167,26 @@ def test_no_id_and_no_retry_changes_the_outcome(ids, habit):
             assert not site.replay().due() and site.outcome() == truth(operator.records), seed
             site.recovery.settle()
         assert not (operator.questions and (ids == "old" or habit == "list")), seed
+
+
+@pytest.mark.parametrize("ids", ["old", "other", "none"])
+def test_no_replay_however_careless_overrules_a_new_erasure(ids):
+    """Notes are missing, steps are skipped, doubled and shuffled, and no question is answered."""
+    for seed in range(500):
+        operator = Operator(rng := random.Random(seed), ids)
+        site = operator.site
+        for _ in range(6):
+            operator.request()
+        lost, notes = list(operator.records.values()), notes_of(site.bars)[: rng.randrange(8)]
+        site.bars = site.bars[: rng.randrange(4)]
+        site.recall("witness", notes)
+        site.recovery.owed.setdefault("d", {})  # it has a loss, even if no note shows that
+        new = KEYS[rng.choice([[0], [1], [0, 1]])]
+        steps = [*rng.choices(lost, k=8), (f"erase-{0:016}", new, None)]
+        for name, hashes, day in rng.sample(steps, len(steps)):
+            with suppress(Conflict):
+                site.send(name if ids == "old" else operator._new_id(day), hashes, day)
+        assert barred(marks_of(new), site.bars, date.max).all(), seed
 
 
 def test_telling_drops_no_note_and_moves_only_those_that_are_out_of_order():

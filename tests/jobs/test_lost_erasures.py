@@ -70,7 +70,7 @@ async def test_a_readmission_must_be_repeated_in_its_place(stage):
         await lose(stage)
         await rows.erase("d", ["u"])
         await rows.erase("d", ["u", "v"], batch_id="again")
-        with pytest.raises(Conflict, match=f"its repeat; readmission back of 1 key from {DAY}"):
+        with pytest.raises(Conflict, match=f"d: readmission back of 1 key from {DAY}"):
             await resume(stage)
         assert (await rows.readmit("d", ["u"], DAY)).overruled == 1
     await resume(stage)

@@ -93,6 +93,7 @@ class Making:
             files=self._needed,
             lineage=lineage_of(self._secret),
             log_us=body.time_us,
+            origin=site.services.origin(),
             signature=await self._run(signing.sign, self._host.config.key_file, key),
         )
         manifest = Manifest.of(next_name(names, time_us), head, body, key)
@@ -125,12 +126,16 @@ class Making:
             return self._repository.manifest(names[-1]).head if names else None
         return None
 
+    def _is_own(self, head: Head) -> bool:
+        """Whether a backup shares its past with the site as it is now."""
+        secret, origin = self._site.table.state.secret, self._site.services.origin()
+        same_secret = secret and head.lineage == lineage_of(secret)
+        return bool(same_secret or (origin and head.origin == origin))
+
     async def _notice_restore(self, newest: Head | None) -> None:
         """A backup of its own that the site does not remember shows that it has gone back."""
         services, own = self._site.services, self._site.table.state
-        if not (
-            newest and newest.log_us and own.secret and newest.lineage == lineage_of(own.secret)
-        ):
+        if not (newest and newest.log_us and self._is_own(newest)):
             return
         earlier_us = max((each for each in own.begun_us if each <= newest.log_us), default=0)
         too_old = not earlier_us and len(own.begun_us) == KEPT_TIMES
@@ -145,7 +150,7 @@ class Making:
         """The backup of a site that has lost its past would become the one that a restore takes."""
         services, own = self._site.services, self._site.table.state
         services.check_not_in_doubt()
-        if own.secret and (not newest or newest.lineage in ("", lineage_of(own.secret))):
+        if self._is_own(newest) if newest and newest.lineage else own.secret:
             behind = not newest or newest.time_us != own.backed_up_us
             if behind and services.state.history.open_loss():
                 raise Conflict(

@@ -73,6 +73,7 @@ class Head(Struct, frozen=True, kw_only=True):
     lineage: str = ""  # the same for all backups of a site, until it is wiped and not restored
     signature: Signature | None = None  # releases up to 0.7.0 made none
     log_us: int = 0  # the site log's time at the backup; releases up to 0.8.0 gave none
+    origin: str = ""  # likewise; it is as `lineage`, but the site has it before its first backup
 
 
 class Body(Struct, frozen=True, kw_only=True):

@@ -61,6 +61,7 @@ class ErasureMemory:
         log.table("erasure_days", Any, Any, None, lambda *_: None)  # of releases up to 0.4.0
         site.rows.readmitting.order_of = lambda *asked: lost_erasures.order_of(site, *asked)
         site.rows.erasing.may_be_behind = self._may_be_behind
+        site.origin = lambda: self._secret_id() if self._table.state.secret else ""
         node_keys.serve(site.host)
         site.serve(TELL, self._hear)
         site.serve(RECALL, self._recollection)

@@ -17,6 +17,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from msgspec import Struct
 
+from farspan.errors import Conflict
 from farspan.rows.state import FOREVER_US, Bar
 from farspan.rows.table.erasures import unpacked
 from farspan.rows.writing.readmitting import Order, Rival
@@ -151,12 +152,12 @@ def _under_first_ids(notes: list[Note]) -> list[Note]:
 class Replay:
     """How far the site's own steps have come to stand for the `merged` ones.
 
-    Only its id tells the repeat of an erasure from a new request for the same keys. One without
-    an id stands in for one lost erasure that had none. About any other, the operator is asked.
+    Only its id, or the operator's word, tells the repeat of an erasure from a new request for the
+    same keys. Without either, no readmission overrules it.
     """
 
     def __init__(self, lost: Lost, bars: Sequence[Bar]) -> None:
-        pairs = list(zip(notes_of(bars), (bar for bar in bars if bar.digest), strict=True))
+        pairs = zip(notes_of(bars), (bar for bar in bars if bar.digest), strict=True)
         own = [(note, bar) for note, bar in pairs if not note.overrules]
         ids = {note.entry: note.id for note, _ in own}
         self._notes = notes = [
@@ -166,15 +167,9 @@ class Replay:
         self._end = max(
             (at + 1 for at, note in enumerate(notes) if note.entry not in ids), default=0
         )
-        lost_us = notes[self._end - 1].time_us if self._end else 0
         self._last = {note.digest: place for place, note in enumerate(notes) if not note.idle}
-        self._overruling = {bar.id for note, bar in pairs if note.overrules}
         self._named = {note.request for note, bar in own if not bar.repeats}
         places = {note.request: place for place, note in enumerate(notes)}
-        held, nameless = {note.request for note, _ in own}, defaultdict[str, list[int]](list)
-        for place, note in enumerate(notes):
-            if _DRAWN_ID.fullmatch(note.id) and note.request not in held:
-                nameless[note.digest].append(place)
         self._sent: list[tuple[int, str, Bar]] = []  # each with its place in the order, and digest
         self._loose: list[tuple[int, str, Bar]] = []  # the erasures among them with no lost id
         for note, bar in own:
@@ -182,30 +177,16 @@ class Replay:
                 place = places[note.request]
             elif bar.time_us <= lost.after_us:
                 continue
-            elif _DRAWN_ID.fullmatch(note.id) and self._awaits(note.digest, nameless[note.digest]):
-                nameless[note.digest].remove(place := self._next_of(nameless[note.digest]))
             else:
                 place = len(places)
                 if note.from_day:
                     place = self._last.get(note.digest, place)
             self._sent.append((place, note.digest, bar))
-            renamed = bar.repeats and _DRAWN_ID.fullmatch(bar.id) and bar.time_us > lost_us
-            if not note.from_day and (place >= self._end or note.request not in places or renamed):
+            if not note.from_day and place >= self._end:
                 self._loose.append(self._sent[-1])
         self._twins = defaultdict[str, list[int]](list)  # by digest, the places of lost erasures
         for place, note in enumerate(notes[: self._end]):
             self._twins[note.digest].append(place)
-
-    def _awaits(self, digest: str, places: list[int]) -> bool:
-        return bool(places) and (places[-1] > self._reached() or not self._without_id(digest))
-
-    def _next_of(self, places: list[int]) -> int:
-        """The last of the equal erasures that come next, between two readmissions."""
-        reached = self._reached()
-        first = min((place for place in places if place > reached), default=places[-1])
-        ends = (at for at in self._last.values() if at > first and self._notes[at].from_day)
-        end = min(ends, default=len(self._notes))
-        return max(place for place in places if place < end)
 
     def _reached(self) -> int:
         """The place of the latest readmission that the site has."""
@@ -221,8 +202,8 @@ class Replay:
     def order_of(self, readmission_id: str, digest: str, since_us: int) -> Order:
         """Of a readmission, at a site that came back at that time."""
         if not self.knows(digest):
-            unnoted = (bar for place, _, bar in self._loose if place >= self._end)
-            return Order([Rival(bar, "unnoted") for bar in unnoted if bar.time_us > since_us])
+            unplaced = (bar for _, _, bar in self._loose if bar.time_us > since_us)
+            return Order([Rival(bar, "either") for bar in unplaced])
         at = self._last[digest[:_DIGEST_LENGTH]]
         request = readmission_id[:_ID_LENGTH], self._notes[at].digest
         named = [place for place, note in enumerate(self._notes) if note.request == request]
@@ -234,29 +215,11 @@ class Replay:
     def _rivals(self, at: int, decides: bool) -> list[Rival]:
         later = [bar for place, _, bar in self._sent if place > at and not bar.from_day]
         rivals = {bar.time_us: Rival(bar, "newer") for bar in later}
-        for place, keys, bar in self._loose if decides else ():
-            twins = [twin for twin in self._twins[keys] if twin < at]
-            if place < at:
-                doubted = self._without_id(keys) > 1 or bar.id in self._overruling
-                doubted &= twins == self._twins[keys]  # or else the keys are erased later anyway
-                rivals[bar.time_us] = Rival(
-                    bar, "either" if doubted else "older", self._notes[place].id
-                )
-            elif twins and twins == self._twins[keys]:
-                doubted = self._may_repeat(bar, last := self._notes[twins[-1]])
+        for _, keys, bar in self._loose if decides else ():
+            if (twins := self._twins[keys]) and twins[-1] < at:  # or the keys are erased anyway
+                doubted = (last := self._notes[twins[-1]]).request not in self._named
                 rivals[bar.time_us] = Rival(bar, "either" if doubted else "newer", last.id)
         return list(rivals.values())
-
-    def _without_id(self, digest: str) -> int:
-        """How many erasures of these keys have come without an id since the loss."""
-        loose = (bar for _, keys, bar in self._loose if keys == digest)
-        return sum(bool(_DRAWN_ID.fullmatch(bar.id)) for bar in loose)
-
-    def _may_repeat(self, bar: Bar, lost: Note) -> bool:
-        """Whether an erasure may be the repeat of a lost one with its keys and another id."""
-        stood_in = any(keys == lost.digest and at < self._end for at, keys, _ in self._loose)
-        unrepeated = _DRAWN_ID.fullmatch(bar.id) or not stood_in
-        return bool(unrepeated) and lost.request not in self._named
 
     def listed(self) -> dict[Note, str]:
         """The `due` steps, and the erasures that may have been repeated, each with that one's id.
@@ -271,7 +234,7 @@ class Replay:
             for twin in (twins := self._twins[digest]):
                 lost, matters = self._notes[twin], first < twin and twins[-1] < last
                 counts = twin == twins[-1] or all(map(_DRAWN_ID.fullmatch, (lost.id, bar.id)))
-                if matters and counts and self._may_repeat(bar, lost):
+                if matters and counts and lost.request not in self._named:
                     steps.setdefault(twin, bar.id)
         return {self._notes[at]: steps[at] for at in sorted(steps)}
 
@@ -300,6 +263,26 @@ class Replay:
             due += [note] * missing
             since_us = max(since_us, sent_us.get(place, 0))
         return due
+
+
+def stand_in(past: Sequence[Note], readmission_id: str, digest: str, bars: Sequence[Bar]) -> str:
+    """The id of the equal readmission that an earlier recovery took for this one, or else its own.
+
+    One that it gave up cannot be placed any more, as later erasures omit the keys that were barred.
+    """
+    requests = [note.request for note in past]
+    if (request := (readmission_id[:_ID_LENGTH], digest[:_DIGEST_LENGTH])) not in requests:
+        return readmission_id
+    if equal := next((bar for bar in bars if bar.digest == digest), None):
+        return equal.id
+    older = set(requests[: requests.index(request)])
+    for note in notes_of(bars):
+        if not (note.from_day or note.request in older):
+            raise Conflict(
+                f"readmission {readmission_id} was given up after a restore, and erasure {note.id} "
+                "is newer; to readmit these keys now, use another --id"
+            )
+    return readmission_id
 
 
 def _is_undone(erasure: Bar, place: int, readmissions: list[tuple[int, Bar]]) -> bool:

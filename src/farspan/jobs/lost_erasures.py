@@ -12,8 +12,9 @@ from farspan.jobs.erasure_order import Lost, Note, Replay
 from farspan.jobs.recovery import name_of
 from farspan.jobs.site import RETRY_S, SETTLING_S, SiteServices
 from farspan.jobs.state import drop_key
-from farspan.rows.state import Bar, State
+from farspan.rows.state import FOREVER_US, Bar, State
 from farspan.rows.writing.readmitting import Order
+from farspan.versions.api import Loss
 
 NAMED = 10  # in a message
 _GONE = "gone"  # in place of the id of a dataset that the site has dropped
@@ -91,16 +92,25 @@ async def order_of(
     site: SiteServices, name: str, readmission_id: str, digest: str, bars: list[Bar]
 ) -> Order:
     """The erasures that may have come after the readmission of this digest, if that was lost."""
-    if not site.state.history.open_loss():
-        return Order([])
-    since_us = site.back_since_us()
+    loss = site.state.history.open_loss()
+    since_us = _unplaced_since_us(site, loss) if loss else FOREVER_US
     if any(bar.time_us > since_us and not bar.from_day for bar in bars):
         await wait_at_most(site.host.log.until(lambda: not site.state.unasked), SETTLING_S)
         if not Replay(owed(site, name), []).knows(digest):
             site.state.check_caught_up()
-            if set(site.peers) <= set(site.state.recovery.recovering):
-                return Order([])  # no repeat has a note, so lacking one is no sign of a new request
-    return Replay(owed(site, name), bars).order_of(readmission_id, digest, since_us)
+    lost, past = owed(site, name), site.state.recovery.past.get(name, ())
+    awaited = {note.request for note in lost.notes}
+    settled = [note for note in past if note.request not in awaited]
+    if (own_id := erasure_order.stand_in(settled, readmission_id, digest, bars)) != readmission_id:
+        return Order([], done_as=own_id)
+    return Replay(lost, bars).order_of(readmission_id, digest, since_us) if loss else Order([])
+
+
+def _unplaced_since_us(site: SiteServices, loss: Loss) -> int:
+    """A site that only learnt of its loss from another does not know when it came back."""
+    if site.state.history.restored_us < loss.found_us:
+        return loss.since_us
+    return min(site.back_since_us(), loss.found_us)
 
 
 def missing(site: SiteServices) -> Iterator[Finding]:

@@ -86,6 +86,7 @@ class SiteServices:
         self.carried = CarriedTime(host, self.clocks)
         self.trade_choices: Callable[[str], Awaitable[None]] = lambda _peer: asyncio.sleep(0)
         self.may_be_restored: Callable[[], bool] = lambda: False  # this node has yet to judge that
+        self.origin: Callable[[], str] = lambda: ""  # drawn at its first start; restores keep it
         self.copying: defaultdict[tuple[str, int], Copying] = defaultdict(Copying)
         self.changed = Wakeup()
         """Fired on the leader for each change of its log, or of what it keeps in memory."""

@@ -9,6 +9,7 @@ from farspan.rows.commands.erasing import Erase, Keys
 from farspan.rows.commands.loads import find, send_back_unsafe
 from farspan.rows.state import OpenLoad, State
 from farspan.rows.table import labels
+from farspan.rows.table.erasures import inherited
 from farspan.sitelog.table import Entry
 
 
@@ -33,7 +34,7 @@ class CommitErasure(Change):
         if running.missing() or self.archives_seen != len(ledger.archives):
             return replace(running.load, missing=running.missing())
         erasures = {n: self._erasure(state, running, n) for n in range(running.load.batches)}
-        state.unstage(running, [n for n, each in erasures.items() if each.earlier(ledger, "erase")])
+        state.unstage(running, [n for n, each in erasures.items() if _is_repeat(state, each)])
         del ledger.open_loads[self.load_id]
         for number in sorted(running.staged):
             erasures[number].record(state, entry, running.staged[number].file)
@@ -64,3 +65,8 @@ class CommitErasure(Change):
             searched_index=0,
             holding=[],
         )
+
+
+def _is_repeat(state: State, erasure: Erase) -> bool:
+    earlier = erasure.earlier(erasure.ledger(state), "erase")
+    return bool(earlier or inherited(state, erasure.dataset, erasure.batch_id, erasure.keys.digest))

@@ -3,11 +3,12 @@
 import hashlib
 from collections.abc import Iterable, Sequence
 from datetime import date
+from itertools import takewhile
 
 import numpy as np
 from numpy.typing import NDArray
 
-from farspan.rows.state import Bar
+from farspan.rows.state import Bar, State
 
 MARK_BYTES = 7  # so that the marks of the largest batch fit into one entry of the site log
 
@@ -40,11 +41,11 @@ def barred(marks: Marks, bars: Sequence[Bar], day: date | None) -> NDArray[np.bo
     return np.asarray(np.array([False, *keeps_out])[last][places])
 
 
-def sent_anew(bars: Sequence[Bar], deleted_us: int) -> set[str]:
-    """The ids of a deleted dataset's erasures that the next one of its name has taken again."""
-    erasures = [bar for bar in bars if not bar.from_day]
-    old = {bar.id for bar in erasures if bar.time_us <= deleted_us}
-    return old.intersection(bar.id for bar in erasures if bar.time_us > deleted_us)
+def inherited(state: State, dataset: str, erasure_id: str, digest: str) -> Bar | None:
+    """The same request, if a deleted dataset of this name took it. Its receipt went with that."""
+    deleted_us, request = state.deletion(dataset).clock_us, (erasure_id, digest)
+    old = takewhile(lambda bar: bar.time_us <= deleted_us, state.ledger(dataset).bars)
+    return next((bar for bar in old if (bar.id, bar.digest) == request), None)
 
 
 def digest_of(marks: Marks, from_day: date | None) -> str:

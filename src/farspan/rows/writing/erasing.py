@@ -67,6 +67,10 @@ class Erasing:
             archives_seen = await archives.bring_back(store, name, [batch_id])
             bars = self._sure_bars(name)
             keys = await self._host.io(keys_of, hashes, bars, None)
+            if bar := erasures.inherited(store.state, name, batch_id, keys.digest):
+                return Receipt(
+                    name, batch_id, "erase", 0, bar.time_us, bar.keys, 0, saved.file.digest
+                )
             searched_index, holding = await self._staged_with(name, keys, hashes)
             erase = Erase(
                 name,
@@ -111,10 +115,7 @@ class Erasing:
     def _sure_bars(self, dataset: str) -> list[Bar]:
         """None while an upgrade or a replay may yet readmit some of the keys that they bar."""
         ledger = (state := self._store.state).ledger(dataset)
-        replay = state.replaying or erasures.sent_anew(
-            ledger.bars, state.deletion(dataset).clock_us
-        )
-        return [] if ledger.erased or replay or self.may_be_behind() else list(ledger.bars)
+        return [] if ledger.erased or state.replaying or self.may_be_behind() else list(ledger.bars)
 
     async def _count_rows(self, dataset: str, hashes: Hashes) -> int | None:
         """How many of these keys have rows now. None if that cannot be told in time."""

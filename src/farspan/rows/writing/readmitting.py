@@ -14,7 +14,7 @@ from farspan.rows.batch import Batch
 from farspan.rows.commands.erasing import Keys, Readmit
 from farspan.rows.state import Bar
 from farspan.rows.storage.store import Store
-from farspan.rows.table.erasures import Marks, barred, packed, sent_anew, unpacked
+from farspan.rows.table.erasures import Marks, barred, packed, unpacked
 from farspan.rows.writing.erasing import hashes_of, keys_of
 from farspan.rows.writing.intake import ATTEMPTS, crowded
 
@@ -23,7 +23,7 @@ class Rival(NamedTuple):
     """An erasure that a recovering site took before a readmission, whose original may be older."""
 
     bar: Bar
-    age: Literal["older", "newer", "either", "unnoted"]  # the last: no site remembers either
+    age: Literal["older", "newer", "either"]
     original: str = ""  # the id of the lost erasure that it repeats, if it is older
 
 
@@ -32,6 +32,7 @@ class Order(NamedTuple):
 
     rivals: list[Rival]
     original: str = ""  # the id of the lost one, if it repeats that under another
+    done_as: str = ""  # the id under which an earlier recovery has repeated it
 
 
 class Placing(NamedTuple):
@@ -54,34 +55,18 @@ class Readmitting:
         hashes = await io(hashes_of, batch)
         for _ in range(ATTEMPTS):
             bars = list(store.state.ledger(dataset.name).bars)
-            own_id, later = _anew(bars, readmission_id, store.state.deletion(dataset.name).clock_us)
             keys = await io(keys_of, hashes, bars, from_day)
-            readmit = Readmit(dataset.name, dataset.generation, own_id, from_day, keys, len(bars))
-            if not any(bar.from_day and bar.id == own_id for bar in bars):
-                order = await self.order_of(dataset.name, own_id, keys.digest, bars)
-                order = order._replace(rivals=order.rivals + later)
-                keys, overruling, repeats = await io(placed, own_id, keys, bars, order, placing)
-                readmit = replace(readmit, keys=keys, overruling=overruling, repeats=repeats)
+            named = dataset.name, dataset.generation, readmission_id
+            readmit = Readmit(*named, from_day, keys, len(bars))
+            if not any(bar.from_day and bar.id == readmission_id for bar in bars):
+                order = await self.order_of(dataset.name, readmission_id, keys.digest, bars)
+                keys, newer, repeats = await io(placed, readmission_id, keys, bars, order, placing)
+                own_id = order.done_as or readmission_id
+                readmit = replace(readmit, id=own_id, keys=keys, overruling=newer, repeats=repeats)
             done: Readmission | None = await store.table.propose(readmit, Readmission | None)
             if done:
                 return replace(done, id=readmission_id)
         raise crowded(dataset.name)
-
-
-def _anew(bars: list[Bar], readmission_id: str, deleted_us: int) -> tuple[str, list[Rival]]:
-    """A deleted dataset's erasure counts anew if it is sent again, and then so must a readmission.
-
-    Returns its id among the bars, and the erasures that have followed its original.
-    """
-    first = next((bar for bar in bars if bar.from_day and bar.id == readmission_id), None)
-    if first:
-        earlier = {bar.id for bar in bars if bar.time_us < first.time_us and not bar.from_day}
-        since = {bar.id for bar in bars if bar.time_us > first.time_us}
-        if earlier & since & sent_anew(bars, deleted_us):
-            older = {(bar.id, bar.digest) for bar in bars if bar.time_us < first.time_us}
-            later = (b for b in bars if not b.from_day and (b.id, b.digest) not in older)
-            return f"{readmission_id}@{deleted_us:x}", [Rival(bar, "newer") for bar in later]
-    return readmission_id, []
 
 
 def placed(
@@ -94,7 +79,8 @@ def placed(
         if len(shared := _kept_out(marks, bar, bars)):
             overruling.append(replace(bar, marks=packed(shared)))
             marks = np.setdiff1d(marks, shared)
-    if unsure := [rival.bar.id for rival in rivals if _may_be_newer(rival, keys, marks, bars)]:
+    unplaced = (bar for bar, age, _ in rivals if age == "either")
+    if unsure := [bar.id for bar in unplaced if len(_kept_out(marks, bar, bars))]:
         raise Conflict(
             "this site has lost its past, and cannot tell whether this readmission was first made "
             f"before or after erasure {', '.join(unsure)}; send it again with `--after ID` for "
@@ -121,13 +107,6 @@ def _as_placed(rivals: list[Rival], placing: Placing, bars: list[Bar]) -> list[R
     if unused:
         raise BadInput(f"the dataset has no erasure {min(unused)} at this site")
     return sorted(known.values(), key=lambda rival: rival.bar.time_us)
-
-
-def _may_be_newer(rival: Rival, keys: Keys, admitted: Marks, bars: list[Bar]) -> bool:
-    if rival.age == "unnoted":  # a key's only erasure is the one that its readmission answers
-        others = [bar for bar in bars if bar.id != rival.bar.id or bar.from_day]
-        return len(_kept_out(admitted, rival.bar, others)) > 0
-    return rival.age == "either" and len(_kept_out(unpacked([keys.marks]), rival.bar, bars)) > 0
 
 
 def _kept_out(marks: Marks, erasure: Bar, bars: list[Bar]) -> Marks:
