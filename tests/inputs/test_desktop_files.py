@@ -125,3 +125,18 @@ def test_a_slash_does_not_cut_a_partition_s_item_short(tmp_path):
     pd.DataFrame({"user": ["u"], "plays": [1]}).to_parquet(folder / "part.0.parquet")
     with pytest.raises(BadInput, match="only the start of the item"):
         read(tmp_path)
+
+
+@pytest.mark.parametrize(
+    "lines",
+    ["u\uff17,a", "\uff35\uff17,a", "\u0661\u0662,a", "\uff17,a\n1.2.3.4,a", "u,\uff17\nv,8"],
+)
+def test_an_id_with_wide_or_other_digits_is_refused(tmp_path, lines):
+    path = write(tmp_path, "a.csv", f"user,item\n{lines}\n")
+    with pytest.raises(BadInput, match=r"line 2: .* digits other than 0 to 9"):
+        read(path)
+    assert read(path, verbatim_ids=True)
+
+
+def test_names_and_titles_may_have_them(tmp_path):
+    assert read(write(tmp_path, "a.csv", "user,item\n\u592a\u90ce\uff12,AKB\uff14\uff18\n"))

@@ -4,7 +4,9 @@ import gzip
 import json
 import zlib
 
+import pyarrow as pa
 import pytest
+from deltalake import DeltaTable, write_deltalake
 
 from farspan.errors import BadInput
 from farspan.inputs.options import ReadOptions
@@ -101,3 +103,27 @@ def test_but_none_that_lacks_the_header_of_the_others(tmp_path):
 def test_no_load_takes_an_empty_part_that_spark_would_not_have_written(tmp_path):
     with pytest.raises(BadInput, match=r"part-00001.* is empty"):
         read(export(tmp_path, {SPARK(0): ENDED, SPARK(1): ""}))
+
+
+@pytest.mark.parametrize("feed", ["false", "true"])
+def test_a_delta_commit_that_is_cut_at_a_line_s_end_is_refused(tmp_path, feed):
+    lines = pa.table({"user": ["u1", "u2"], "item": [7, 7], "value": [1, 3]})
+    settings = {"delta.enableChangeDataFeed": feed}
+    write_deltalake(tmp_path, lines, partition_by=["user"], configuration=settings)
+    table = DeltaTable(tmp_path)
+    table.update({"value": "value + 1"})
+    table.merge(lines, "s.user = t.user", "s", "t").when_matched_update_all().execute()
+    write_deltalake(table, lines[:1], mode="overwrite", predicate="value = 1")
+    table.delete("value = 3")
+    for more in lines[:0], lines:
+        write_deltalake(table, more, mode="append")
+    table.optimize.compact()
+    table.restore(0)
+    write_deltalake(table, lines, mode="overwrite")
+    assert read(tmp_path) == {"u1": {"7": 1}, "u2": {"7": 3}}
+    commit = max((tmp_path / "_delta_log").glob("*.json"))
+    actions = commit.read_text().splitlines(keepends=True)
+    for kept in range(1, len(actions)):
+        commit.write_text("".join(actions[:kept]))
+        with pytest.raises(BadInput, match="cut short"):
+            read(tmp_path)

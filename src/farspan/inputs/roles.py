@@ -195,7 +195,7 @@ def user_column(
 ) -> int | None:
     """The column to erase, or None if the table shows itself to be one of entries.
 
-    An erasure cannot be undone, so in a table of requests, order decides nothing.
+    An erasure cannot be undone, so under a header, order decides nothing.
     """
     if options.user_column is not None:
         return find_column(
@@ -204,11 +204,7 @@ def user_column(
     if layout.numbered:
         return 0 if layout.numbered == 1 and "user" not in map(role_of, names) else None
     roles = {*map(role_of, names), *(r for r, asked in asked_columns(options).items() if asked)}
-    numbers_lines = any(
-        _is(f"id|no|nr|number|ticket|request|{OTHER_ID}", name) and not role_of(name)
-        for name in names
-    )
-    if roles & {"item", "value"} if "user" in roles else "item" in roles and not numbers_lines:
+    if "user" in roles and roles & {"item", "value"}:
         return None
     named = [name for name in names if role_of(name) == "user"]
     plain = [name for name in named if same_column(name, "user")]

@@ -15,6 +15,7 @@ from farspan.inputs.options import ReadOptions
 
 MISSING = "is missing"
 REWRITTEN = "is a number as a spreadsheet or float prints it, and would not match the plain one"
+RETYPED = "has digits other than 0 to 9, such as wide ones, and would not match the plain one"
 INVISIBLE = "has a null, no-break or zero-width character, and would not match one that looks alike"
 DECOMPOSED = "is not in Unicode's composed form (NFC), and would not match one that looks alike"
 WRAPPED = "is wrapped as Python prints a value or a spreadsheet a formula, unlike the plain one"
@@ -30,8 +31,10 @@ ANYWHERE = {
     r"""^[\[{]\s*(['"](?s:.*)['"\d]|\d+([,\s]+\d+)+)[\]}]$""": LISTED,
 }
 WHOLE_FLOAT = r"^[+-]?(\d+[.,]0*|\d{1,3}([, ']\d{3})+)$"  # among words, it is a name
-# With points between thousands, in India's groups, or in wide digits.
-LOCAL_NUMBER = r"^([1-9]\d{0,2}([.\x{2019}]\d{3})+|\d\d?(,\d\d)+,\d{3}|[\x{ff10}-\x{ff19}]+)$"
+# With points between thousands, or in India's groups.
+LOCAL_NUMBER = r"^([1-9]\d{0,2}([.\x{2019}]\d{3})+|\d\d?(,\d\d)+,\d{3})$"
+_PLAIN = r"[\x00-\x7f\x{ff01}-\x{ff5e}\p{Nd}]*"  # ASCII in either width, and any digits
+OTHER_DIGITS = rf"^{_PLAIN}[^\P{{Nd}}0-9]{_PLAIN}$"
 ADDRESS = r"^((25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)\.){3}(25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)$"
 QUOTED = r"^'.*'$"
 POWER = r"^\d[eE]\d\d?$"  # which may be an item's name
@@ -116,8 +119,10 @@ def _damaged(distinct: pa.Array, role: str) -> dict[str, str]:
         patterns[WHOLE_FLOAT] = REWRITTEN
     if role == "user" and len(_matching(others, f"{NUMBER}|{POWER}")) >= enough:
         patterns[POWER] = REWRITTEN
-    if role == "user":  # a title may be in quotes
-        patterns[QUOTED] = WRAPPED
+    if role == "user":  # a title may be in quotes, or have any digits
+        patterns |= {QUOTED: WRAPPED, OTHER_DIGITS: RETYPED}
+    elif 0 < len(_matching(others, NUMBER)) == len(others) - len(_matching(others, OTHER_DIGITS)):
+        patterns[OTHER_DIGITS] = RETYPED
     if role == "user" and not _has_other_points(others):
         patterns[LOCAL_NUMBER] = REWRITTEN
     if len(others) < len(distinct):

@@ -4,7 +4,7 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from pathlib import PurePosixPath
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 from pyarrow.fs import FileSelector, FileType
@@ -26,6 +26,10 @@ COPIES = (
 SHARD = r"(.*)-(?!\d{1,3}-of-20\d\d(?!\d))(\d+)-of-(\d+)(?:[-_](?!\d{8}\b)[\da-f]{8,})?([^/]*)"
 COMMIT = r"\d{20}\.json"  # in a Delta log
 CHECKPOINT = r"\d{20}\.checkpoint(\.\d{10}\.(?P<parts>\d{10})|\..+)?\.(parquet|json)"
+COUNTED = {  # a commit's metrics, and the kinds of line that they count
+    r"num(target)?(addedfiles|filesadded|restoredfile)": ("add", "cdc"),
+    r"num(target)?(removedfiles?|filesremoved)": ("remove",),
+}
 
 
 class Commit(msgspec.Struct):
@@ -89,7 +93,7 @@ def check_no_job(folder: File, listing: Collection[str]) -> None:
 
 
 def check_log(log: File, version: int) -> None:
-    """Raise BadInput if a commit that a Delta table needs is empty, or a later one on its way."""
+    """Raise BadInput if a commit that a Delta table needs is cut, or a later one on its way."""
     found = log.system.get_file_info(FileSelector(str(log.path)))
     sizes = {info.base_name: info.size for info in found}
     parts = Counter(  # deltalake passes over a checkpoint unless all its parts have bytes
@@ -99,11 +103,31 @@ def check_log(log: File, version: int) -> None:
     )
     checkpoints = (number for (number, needed), count in parts.items() if count >= needed)
     covered = max((each for each in checkpoints if each <= version), default=-1)
-    for name, size in sorted(sizes.items()):
-        if not size and re.fullmatch(COMMIT, name) and covered < int(name[:20]) <= version:
-            raise BadInput(f"{log / name} is empty, so its writer may have crashed; write it again")
+    for name in sorted(sizes):
+        if re.fullmatch(COMMIT, name) and covered < int(name[:20]) <= version:
+            _check_whole(log / name)
         if re.fullmatch(COMMIT, final := _final_name(name) or "") and int(final[:20]) > version:
             raise _unfinished(log, name)
+
+
+def _check_whole(commit: File) -> None:
+    """deltalake's first line counts the others. Spark's counts need not match its lines."""
+    with commit.open() as raw:
+        actions = msgspec.json.Decoder(dict[str, Any]).decode_lines(raw.read())
+    if not actions:
+        raise BadInput(f"{commit} is empty, so its writer may have crashed; write it again")
+    info = actions[0].get("commitInfo") or {}
+    if "delta-rs" not in f"{info.get('engineInfo')} {info.get('clientVersion')}":
+        return
+    for metric, stated in (info.get("operationMetrics") or {}).items():
+        for pattern, kinds in COUNTED.items():
+            if not re.fullmatch(pattern, metric.replace("_", "").lower()):
+                continue
+            if (found := sum(any(map(each.get, kinds)) for each in actions)) < int(stated):
+                raise BadInput(
+                    f"{commit} has {found} of the {stated} lines that its {metric} counts, so it "
+                    "is cut short; copy it again"
+                )
 
 
 def check_no_rewrite(paths: Iterable[str]) -> None:
