@@ -10,4 +10,12 @@
 
 **Test.** The last three in `tests/scores/test_evaluate.py`.
 
-**Cost.** `--current` reads the version's cut too. Two cases remain: once that cut is gone, every row is taken for one of its own, and a user whose row has changed has the present row subtracted.
+**Cost.** `--current` reads the version's cut too. A user whose row has changed has the present row subtracted.
+
+## Once the version's rows are gone
+
+Every row was then taken for one of the version's own, so new users' recall was a third too low. A row with a record from before the cut is now known to be the version's. A later row may be new, or an old one that was replaced. The receipts bound how many rows the cut had, and each later row gets the step in proportion to those of them that are unaccounted for.
+
+Taking all later rows for new ones was rejected: after a nightly full export, it would flatter a large k. The bound never does. It is loose if the same users were loaded many times without `--full`, or if a full load has brought other users in place of the old ones.
+
+`test_newer_users_are_told_apart_once_the_version_s_rows_are_gone` shows it. It costs one more read of the current rows.

@@ -11,6 +11,7 @@ from farspan.scores.evaluation import _hides
 from farspan.specs import SolverSettings, Weighting
 from tests.scenarios.commands import Terminal
 from tests.scores.support import keys, sites_in, users
+from tests.support.waiting import until
 
 ROWS, WIDTH, KS = 3000, 1500, [0, 2, 5, 64]
 X, UNSEEN = users(ROWS, WIDTH), users(ROWS, WIDTH, seed=1)
@@ -104,3 +105,21 @@ def test_a_version_without_a_mean_states_no_recall_by_popularity(sites):
     sites.here.model("uncentred", status.version, wait_s=60)
     popular, whole = sites.scores.evaluate("uncentred", [0, 5]).trials
     assert popular.recall is None and whole.recall > 0
+
+
+@pytest.mark.parametrize("name", ["elsewhere-before", "kept", "exported-again"])
+def test_newer_users_are_told_apart_once_the_version_s_rows_are_gone(sites, name):
+    sites.declare(name, WIDTH)
+    sites.put(name, keys(ROWS), X, sites.there if name == "elsewhere-before" else sites.here)
+    sites.put(name, ["gone"], X[:1])
+    model = sites.fit(f"{name}-64", name, k=64)
+    sites.put(name, keys(ROWS, "new"), UNSEEN)
+    if name == "exported-again":
+        sites.put(name, keys(ROWS), X)
+    (before,) = sites.scores.evaluate(f"{name}-64", [64], current=True).trials
+    sites.erase(name, ["gone"], within_s=0)
+    until(lambda: all(each.done for each in sites.here.rows.holdings(name).erasures))
+    (after,) = sites.scores.evaluate(f"{name}-64", [64], current=True).trials
+    np.testing.assert_allclose(after, before, atol=0.012)
+    if name == "elsewhere-before":
+        assert after.recall == pytest.approx(plainly(model, UNSEEN, 64)[0], abs=0.012)

@@ -38,7 +38,7 @@ async def evaluate(
     top: int,
     run: OnThread,
 ) -> Tally:
-    """Of the shard's first `count` rows. `fitted` marks those that the version was made from."""
+    """Of the shard's first `count` rows. `fitted` is each one's chance to be of the version."""
     rows, total = Csr(shard.indptr, shard.indices, shard.values), Tally.empty(len(ks))
     count = min(count, len(shard.key_hashes))
     sizes = shard.indptr[:count] + np.arange(count) * (items.k + top) * len(ks) // 8

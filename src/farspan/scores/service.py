@@ -6,7 +6,7 @@ of it. So no cut is pinned, no erasure waits for a run, and a fault costs only t
 
 import asyncio
 from collections.abc import Callable, Sequence
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 
 import numpy as np
 from aiohttp import web
@@ -17,7 +17,9 @@ from farspan.concurrency import both
 from farspan.errors import BadInput, Conflict, NotReady, Refused
 from farspan.failpoints import failpoint
 from farspan.rows.api import Meant
+from farspan.rows.reading import seniority
 from farspan.rows.reading.keyed import Keyed, KeyedRows
+from farspan.rows.reading.shards import Shards
 from farspan.rows.service import RowService
 from farspan.rows.state import FOREVER_US
 from farspan.rows.texts import Texts
@@ -142,31 +144,44 @@ class ScoreService:
         asked, held = await read_json(request, TrialRequest), await self._open(request)
         if (k := max(asked.ks)) > (most := held.manifest.solution.k):
             raise BadInput(f"k is {k}, but the version has only {most} components")
+        self._cut_that_fits(held, asked.plan.scope, asked.plan.parts)
         async with self._parts:
-            own = await self._fitted_keys(held.manifest, asked)
+            own, displaced = await self._fitted(held.manifest, asked)
             items, rows = await self._read(held, asked.plan.scope, asked.part, asked.plan.parts)
-            hashes = rows.shard.key_hashes
-            fitted = await self._host.compute(np.isin, hashes, hashes if own is None else own)
+            known = await self._host.compute(np.isin, rows.shard.key_hashes, own)
+            fitted = np.where(known, 1, min(1, displaced / max(1, int((~known).sum()))))
             work = items, rows.shard, fitted, asked.rows, asked.ks, asked.top, self._host.compute
             return json_response(await evaluate(*work))
 
-    async def _fitted_keys(self, manifest: Manifest, asked: TrialRequest) -> Array | None:
-        """For current rows, the part's key hashes in the version's cut, while that is kept."""
-        if not asked.plan.scope.current:
-            return None
+    async def _fitted(self, manifest: Manifest, asked: TrialRequest) -> tuple[Array, float]:
+        """The part's key hashes that the version had for sure, and how many more it may have."""
+        scope, parts, any_row = asked.plan.scope, asked.plan.parts, (np.empty(0, "u8"), np.inf)
+        if not scope.current:
+            return any_row
         try:
             own = self._own_cut(manifest)
-            scope = replace(
-                asked.plan.scope, current=False, cutoff_us=own.cutoff_us, first_day=own.first_day
-            )
-            cut = self._cut(manifest, scope)
-            needed = self._parts_for(*self._rows.size_bound(cut), manifest.solution.k)
-            pieces, hashes = max(1, needed // asked.plan.parts), []
-            for piece in range(asked.part * pieces, (asked.part + 1) * pieces):
-                rows = await self._keyed.shard(cut, piece, asked.plan.parts * pieces)
-                hashes.append(rows.shard.key_hashes)
         except Refused:
-            return None
+            return any_row
+        with suppress(Refused):
+            return await self._keys_at(own, manifest, asked), 0
+        store, now = self._rows.store, self._cut(manifest, scope)
+        try:
+            old = await seniority.saved_by(Shards(store), own, now, asked.part, parts)
+        except Refused:
+            return any_row  # reading the part says why
+        most = seniority.most_rewritten(store.state.ledger(own.dataset), own, len(old) * parts)
+        return old, most / parts
+
+    async def _keys_at(self, own: Cut, manifest: Manifest, asked: TrialRequest) -> Array:
+        scope = replace(
+            asked.plan.scope, current=False, cutoff_us=own.cutoff_us, first_day=own.first_day
+        )
+        cut = self._cut(manifest, scope)
+        needed = self._parts_for(*self._rows.size_bound(cut), manifest.solution.k)
+        pieces, hashes = max(1, needed // asked.plan.parts), []
+        for piece in range(asked.part * pieces, (asked.part + 1) * pieces):
+            rows = await self._keyed.shard(cut, piece, asked.plan.parts * pieces)
+            hashes.append(rows.shard.key_hashes)
         return np.concatenate(hashes)
 
     async def _lookup(self, request: web.Request) -> web.Response:
