@@ -204,6 +204,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Two mistakes that no site can recognise](what-no-load-can-tell.md)
 - [A late night passed for the next cycle's, and a morning for a late night](bug-late-night-passed-for-the-next-cycle.md)
 - [Three faults of nights without files](bug-three-faults-of-empty-nights.md)
+- [A renewed job lacked a correction that came as it made its cut](bug-correction-between-seal-and-cut.md)
+- [A replayed full load dropped the loads that had overlapped it](bug-replay-forgot-what-overlapped.md)
 
 </details>
 

@@ -185,7 +185,7 @@ def test_a_correction_s_rerun_ends_no_job_whose_file_is_only_out_of_reach(site, 
     site.load(LINES, load_id="night", correct=True)
     (load,) = site.ledger.committed.values()
     with monkeypatch.context() as patch:
-        loads, log = site.service._loads, site.service.host.log
+        loads, log = site.service.loading, site.service.host.log
         patch.setattr(loads, "_host", Mock(log=Mock(live=list, members=log.members)))
         site.call(loads._with_lost("d", [load], trial=False))
     site.sync()

@@ -6,7 +6,7 @@ from typing import Literal, TypeAlias
 
 from msgspec.structs import replace
 
-from farspan.errors import Refused
+from farspan.errors import Conflict, Refused
 from farspan.failpoints import failpoint
 from farspan.jobs.agreement import columns_here, dataset_of
 from farspan.jobs.api import Finding
@@ -59,19 +59,25 @@ async def _cut_when_due(site: SiteServices, job: Job, on_step: OnStep) -> Cut:
         waiting("site", "most sites to agree on the job's day", advice)
         await site.until(lambda: site.state.job(definition.job).as_of_us)
         as_of_us = site.state.job(definition.job).as_of_us or as_of_us
-    has_cut = definition.job in site.rows.store.state.pins  # its seal may be withdrawn since
-    if (label := request.wait_for_seal) and not has_cut:
-        advice = f"Finish its load, then run `farspan rows seal {name} {label}` there."
-        waiting("seal", f"seal {label}", advice)
-        while (seal := site.rows.sealed(name, label)) is None:
-            await site.host.log.changed()
-        cutoff_us = max(cutoff_us, seal.time_us)
-    on_step("cutting", None)
-    failpoint("jobs.before_cut")
-    dated_us = await _time_of_day(site, job, cutoff_us)
-    cut = await site.rows.cut(name, cutoff_us, definition.job, as_of_us, at, dated_us)
-    failpoint("jobs.after_cut")
-    return cut
+    while True:
+        has_cut = definition.job in site.rows.store.state.pins  # its seal may be withdrawn since
+        seal = None
+        if (label := request.wait_for_seal) and not has_cut:
+            advice = f"Finish its load, then run `farspan rows seal {name} {label}` there."
+            waiting("seal", f"seal {label}", advice)
+            while (seal := site.rows.sealed(name, label)) is None:
+                await site.host.log.changed()
+            cutoff_us = max(cutoff_us, seal.time_us)
+        on_step("cutting", None)
+        failpoint("jobs.before_cut")
+        dated_us = await _time_of_day(site, job, cutoff_us)
+        try:
+            cut = await site.rows.cut(name, cutoff_us, definition.job, as_of_us, at, dated_us, seal)
+        except Conflict:  # a load for the label has come between
+            await site.host.log.sync()
+        else:
+            failpoint("jobs.after_cut")
+            return cut
 
 
 async def _time_of_day(site: SiteServices, job: Job, cutoff_us: int) -> int:

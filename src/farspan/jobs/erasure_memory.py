@@ -70,6 +70,16 @@ class ErasureMemory:
         log.while_leader("jobs.wake_erasures", lambda: lost_erasures.keep_waking(site))
         log.while_leader("jobs.tell_erasures", self._run)
 
+    @property
+    def secret(self) -> bytes:
+        """Empty until it is drawn."""
+        return self._table.state.secret
+
+    async def secrets_with(self, peer: str, timeout_s: float) -> list[bytes]:
+        """This site's, and those of its past that the other site keeps for it."""
+        theirs = await self._site.border.call(peer, RECALL, None, timeout_s=timeout_s)
+        return [self.secret, *await node_keys.unseal(self._site.host, theirs.slots)]
+
     async def recall(self, peer: str, recovering: bool) -> None:
         """Owe what a site remembers and this one lacks, and note how good a witness it is."""
         site, call = self._site, self._site.border.call

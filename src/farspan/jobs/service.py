@@ -22,6 +22,7 @@ from farspan.jobs.erasure_memory import ErasureMemory
 from farspan.jobs.extension import Extensions
 from farspan.jobs.inspector import Inspector
 from farspan.jobs.models import create_model, set_limits
+from farspan.jobs.overlap_memory import OverlapMemory
 from farspan.jobs.protocol import CANCEL, SUBMIT, Submission
 from farspan.jobs.refusals import Refusals
 from farspan.jobs.renewal import RENEW, Renewal, past_deleted
@@ -68,6 +69,7 @@ class JobService:
         admission, inspector = Admission(site, runner), Inspector(site, runner)
         self._declarations = Declarations(site, runner)
         self.erasures = ErasureMemory(site)
+        self.overlaps = OverlapMemory(site, self.erasures)
         self.refusals = Refusals(site)
         self.sites = SiteRoutes(site)
         Extensions(site, site.ask_leader)

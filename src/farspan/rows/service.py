@@ -75,7 +75,7 @@ class RowService:
         self._intake = Intake(store)
         self._batches = Batches(store, self._shards, self._intake)
         self.erasing = Erasing(store, self._shards, self._intake, self._batches)
-        self._loads = Loads(store, self._shards, self._intake, self.erasing, timing)
+        self.loading = Loads(store, self._shards, self._intake, self.erasing, timing)
         self.readmitting = Readmitting(store)
         host.log.table("stub_key", list[bytes], bytes, [], keep_first)  # older logs have it
         host.log.while_leader("rows.compact", Compactor(store, self._shards, timing).run)
@@ -201,7 +201,7 @@ class RowService:
     ) -> Load:
         """Open a load, or find the one that this repeats. Its `missing` says what to stage."""
         await self._ready_for(dataset, request.op)
-        return await self._loads.begin(dataset, request, generation, trial)
+        return await self.loading.begin(dataset, request, generation, trial)
 
     async def stage(
         self,
@@ -215,12 +215,12 @@ class RowService:
         """Store one batch of a load. No cut has it until the load commits."""
         if batch.op == "erase":
             await self._ready_for(dataset, batch.op)
-        await self._loads.stage(dataset, load_id, ticket, number, batch, waiting)
+        await self.loading.stage(dataset, load_id, ticket, number, batch, waiting)
 
     async def commit(self, dataset: str, load_id: str, ticket: str) -> Load:
         """Let all of a load count at once. It stays open if batches are `missing`."""
         await self._upgrader.upgraded()
-        return await self._loads.commit(dataset, load_id, ticket)
+        return await self.loading.commit(dataset, load_id, ticket)
 
     async def begin_history(
         self,
@@ -231,7 +231,7 @@ class RowService:
     ) -> list[Load]:
         """Like `begin`, with a load to stage for each day. Unchanged days come as committed."""
         await self._upgrader.ready_for_rows(dataset)
-        return await self._loads.begin_history(dataset, request, generation, trial)
+        return await self.loading.begin_history(dataset, request, generation, trial)
 
     async def first_day(self, dataset: str) -> date | None:
         """The oldest day that a load may have, if the dataset has a window."""
@@ -241,11 +241,11 @@ class RowService:
     async def commit_history(self, dataset: str, history: str, ticket: str) -> list[Load]:
         """Like `commit`, for all of its open days or none."""
         await self._upgrader.upgraded()
-        return await self._loads.commit_history(dataset, history, ticket)
+        return await self.loading.commit_history(dataset, history, ticket)
 
     async def loads(self, dataset: str, load_id: str | None = None) -> list[Load]:
         await self._upgrader.upgraded()
-        return self._loads.listed(dataset, load_id)
+        return self.loading.listed(dataset, load_id)
 
     async def set_replaying(self, replaying: bool) -> None:
         """From a restore until it is settled, the site takes only loads that repeat lost ones."""
@@ -280,9 +280,7 @@ class RowService:
 
     def sealed(self, dataset: str, label: str) -> Seal | None:
         ledger = self.store.state.ledgers.get(dataset)
-        if ledger is None or not ledger.is_sealed(label):
-            return None
-        return Seal(dataset, label, ledger.seals[label])
+        return ledger.seal_of(label) if ledger else None
 
     async def cut(
         self,
@@ -292,6 +290,7 @@ class RowService:
         as_of_us: int | None = None,
         at: Cutoff | None = None,
         dated_us: int | None = None,
+        seal: Seal | None = None,
     ) -> Cut:
         """Make the job's cut, once, and keep it readable until `release`.
 
@@ -299,10 +298,11 @@ class RowService:
         cutoff, whatever the clocks say. Raises Refused if the cutoff's rows are no longer kept.
         With `at`, it is no earlier than that time of day. `dated_us` is the latest that it is.
         A window ends on the day of `as_of_us`, which should be the same at every site.
+        Raises Conflict if the `seal` that the cutoff was taken from no longer stands.
         """
         await self.host.clock.refresh()
         today = day_of(self.host.clock.now_us() if as_of_us is None else as_of_us)
-        return await self._pin(Pin(job, dataset, cutoff_us, False, today, at, dated_us))
+        return await self._pin(Pin(job, dataset, cutoff_us, False, today, at, dated_us, seal))
 
     def cutoff_at(self, dataset: str, moment: Moment, wall_us: int) -> int:
         """A cutoff, near `wall_us`, for all that was acknowledged before a moment.

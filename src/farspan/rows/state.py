@@ -21,6 +21,7 @@ from farspan.rows.api import (
     Quarantine,
     Receipt,
     RowNumbers,
+    Seal,
 )
 from farspan.rows.legacy.state import FormerLedger, FormerRemains
 from farspan.rows.spans import SpanIndex
@@ -343,6 +344,9 @@ class Ledger(FormerLedger, Struct, dict=True):
     def is_sealed(self, label: str) -> bool:
         return label in self.seals and label not in self.unsealed and not self.holder_of(label)
 
+    def seal_of(self, label: str) -> Seal | None:
+        return Seal(self.dataset.name, label, self.seals[label]) if self.is_sealed(label) else None
+
     @property
     def awaited_count(self) -> int:
         return self.awaited[-1].stop if self.awaited else 0
@@ -458,6 +462,7 @@ class State(Struct):
     upgraded: bool = False  # what earlier releases kept of loads and erasures has been converted
     replaying: bool = False  # while the site has an open loss, it takes only rows that repeat some
     deleted_purges: dict[str, dict[str, Purge]] = {}  # by the dropped dataset's name and batch id
+    overlaps: list[bytes] = []  # oldest first; see `table.overlaps`
 
     def deletion(self, dataset: str) -> Deletion:
         return self.deletions.get(dataset, Deletion())

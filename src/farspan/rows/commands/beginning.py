@@ -22,6 +22,7 @@ from farspan.rows.legacy import declared
 from farspan.rows.legacy.upgrade import as_correction_of_half_done, note_rerun
 from farspan.rows.state import Ledger, OpenLoad, State
 from farspan.rows.table import corrections, exports, labels
+from farspan.rows.table.overlaps import Overlap
 from farspan.sitelog.table import Entry
 
 MAX_OPEN_LOADS = 1000  # a dataset; one more drops the one that has been idle for longest
@@ -40,6 +41,7 @@ class _Begin(Change):
     revised: bool = False  # false in the entries of earlier releases; see `legacy.declared`
     shares_days: bool = False  # as in `CommitLoad`
     strict_ids: bool = False  # up to 0.8.0, fewer rules told which earlier load a request repeats
+    outlasting: tuple[Overlap, ...] = ()  # of a replayed full load: each day's first
 
     def _ledger(self, state: State) -> Ledger:
         ledger, request = state.ledger(self.dataset), self.request
@@ -118,7 +120,7 @@ class _Begin(Change):
         for each in new:
             each.load, each.holds_seal = replace(each.load, seal=label), not self.revised
             if self.strict_ids and state.replaying:
-                each.since_us = _first_beginning_us(ledger, each)
+                each.since_us = _first_beginning_us(ledger, each, self.outlasting)
             ledger.check_in_window(each.load.day, self.today[0])
             check_may_commit(ledger, each, self.revised, self.shares_days)
             answers[each.load.id] = replace(each.load, missing=each.missing())
@@ -233,14 +235,15 @@ class BeginHistory(_Begin):
         return loads
 
 
-def _first_beginning_us(ledger: Ledger, replay: OpenLoad) -> int:
+def _first_beginning_us(ledger: Ledger, replay: OpenLoad, outlasting: tuple[Overlap, ...]) -> int:
     """A replayed full load keeps the rows that were saved while its first run was open."""
     own = (
         since_us
         for load, since_us in ledger.interrupted
         if load.has_lines_of(replay.load) and (load.id == replay.load.id or not replay.named)
     )
-    return min(own, default=replay.since_us)
+    replayed = (each.time_us for each in outlasting if each.day == replay.load.day)
+    return min([replay.since_us, *own, *replayed])
 
 
 def _overtaken(request: LoadSettings) -> NotReady:

@@ -4,8 +4,8 @@ from datetime import date
 
 from msgspec.structs import replace
 
-from farspan.errors import NotFound, Refused, TooLarge
-from farspan.rows.api import BlockingRow, Quarantine
+from farspan.errors import Conflict, NotFound, Refused, TooLarge
+from farspan.rows.api import BlockingRow, Quarantine, Seal
 from farspan.rows.commands.base import Change
 from farspan.rows.state import Ledger, State
 from farspan.rows.table import dating
@@ -28,10 +28,13 @@ class Pin(Change):
     today: date | None = None  # the job's, where its window ends
     at: dating.Cutoff | None = None  # `cutoff_us` is then only the least
     dated_us: int | None = None  # the latest time of day that the cutoff can stand for
+    seal: Seal | None = None  # that the cutoff was taken from
 
     def apply(self, state: State, entry: Entry) -> Cut:
         if self.job not in state.pins:
             ledger = state.ledger(self.dataset)
+            if (seal := self.seal) and seal != ledger.seal_of(seal.label):
+                raise Conflict(f"another load for {seal.label} has begun since it was sealed")
             cut = self._previous(ledger) if self.keep_previous else self._new(ledger, entry)
             state.check_usable(cut)
             if self.dated_us is not None and self.dated_us + AGREE_US < cut.cutoff_us:

@@ -11,7 +11,7 @@ from farspan.rows.commands.base import Change, add_file, check_fresh, keep_newes
 from farspan.rows.commands.batches import Saved, When, enter, note_rows, stop_full_loads
 from farspan.rows.legacy import declared
 from farspan.rows.state import Bar, Ledger, OpenLoad, Retirement, Staged, State
-from farspan.rows.table import corrections, exports, guards, labels, losses
+from farspan.rows.table import corrections, exports, guards, labels, losses, overlaps
 from farspan.sitelog.table import Entry
 
 KEPT_LOADS = 100_000
@@ -93,6 +93,8 @@ class _Commit(Change):
             return [replace(running.load, missing=running.missing()) for running in days]
         if revised:
             declared.convert_holds(ledger)
+        if shares_days:
+            overlaps.note(state, ledger, days)
         time_us = self.when.stamp(ledger, entry)
         loads = [_counted(ledger.open_loads.pop(each.load.id), time_us) for each in days]
         for running, load in zip(days, loads, strict=True):

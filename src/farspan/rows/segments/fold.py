@@ -42,7 +42,7 @@ class Rules(NamedTuple):
     """Versions stay apart if they are later than the horizon, or if a fence lies between them."""
 
     horizon_us: int  # the caller must have every version up to it
-    fences: Offsets = np.empty(0, np.int64)  # cutoffs that are still in use
+    fences: Offsets = np.empty(0, np.int64)  # the ascending cutoffs that are still in use
     erased_us: int = -1  # no fence protects a version that was replaced or erased by then
     undo_us: int = -1  # but this one does, unless it was erased
     settles: bool = False  # the terms of a sum must not depend on the order of its entries
@@ -164,10 +164,8 @@ def _ended_from_us(words: Words, versions: Offsets, erased_us: int, undo_us: int
 
 @kernel
 def _fenced(fences: Offsets, before_us: int, after_us: int) -> bool:
-    fenced = False
-    for fence in fences:
-        fenced |= before_us <= fence < after_us
-    return fenced
+    first = np.searchsorted(fences, before_us)
+    return bool(first < len(fences) and fences[first] < after_us)
 
 
 @kernel

@@ -144,6 +144,9 @@ class Compactor:
             fences = [*state.fences(dataset.name), *_load_fences(ledger, day, apart)]
             if state.replaying:
                 fences += [us - 1 for load, us in ledger.interrupted if load.day == day]
+                # Any addition may turn out to outlast a full load that has yet to be replayed.
+                receipts = ledger.receipts.values()
+                fences += {r.time_us - 1 for r in receipts if r.day == day and r.op == "add"}
             periods = retention.periods_in_use(state, ledger, day)
             plans.append(
                 Merge({}, 0, SLOTS, day, fences, goal[0], periods, goal[1], undo_us, unread)

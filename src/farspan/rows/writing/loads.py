@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from datetime import date
 
@@ -9,7 +10,15 @@ from msgspec.structs import replace
 
 from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.failpoints import failpoint
-from farspan.rows.api import NO_LINES, OTHER_ROWS, HistoryRequest, Load, LoadRequest, id_of_day
+from farspan.rows.api import (
+    NO_LINES,
+    OTHER_ROWS,
+    DayLines,
+    HistoryRequest,
+    Load,
+    LoadRequest,
+    id_of_day,
+)
 from farspan.rows.batch import Batch
 from farspan.rows.commands.batches import DropCorrected, When
 from farspan.rows.commands.beginning import BeginHistory, BeginLoad
@@ -19,7 +28,8 @@ from farspan.rows.reading.shards import Shards
 from farspan.rows.segments import segment
 from farspan.rows.state import FOREVER_US, OpenLoad
 from farspan.rows.storage.store import Store
-from farspan.rows.table import losses, retention
+from farspan.rows.table import losses, overlaps, retention
+from farspan.rows.table.overlaps import Overlap
 from farspan.rows.timing import Timing
 from farspan.rows.writing.collisions import Collisions
 from farspan.rows.writing.erasing import Erasing
@@ -39,6 +49,8 @@ class Loads:
         self._intake = intake
         self._erasing = erasing
         self._timing = timing
+        self.overlaps_among: Callable[[list[Overlap]], Awaitable[list[Overlap]]]
+        self.overlaps_among = lambda _possible: asyncio.sleep(0, [])
         self._host.log.while_leader("rows.idle_loads", self._keep_dropping_idle)
 
     async def begin(
@@ -54,6 +66,7 @@ class Loads:
             request = replace(request, id=own_id, correct=False, seen_index=None, replay=True)
         asked = dataset, generation, request, ticket, today, trial
         begin = BeginLoad(*asked, revised=True, shares_days=True, strict_ids=True, erasure=erasure)
+        begin = replace(begin, outlasting=await self._outlasting(dataset, request))
         load = await self._store.table.propose(begin, Load)
         return (await self._with_lost(dataset, [load], trial))[0]
 
@@ -68,6 +81,7 @@ class Loads:
         ticket = secrets.token_hex(8)
         asked = dataset, generation, request, ticket, today, trial
         begin = BeginHistory(*asked, revised=True, shares_days=True, strict_ids=True)
+        begin = replace(begin, outlasting=await self._outlasting(dataset, request))
         loads = await self._store.table.propose(begin, list[Load])
         return await self._with_lost(dataset, loads, trial)
 
@@ -154,6 +168,25 @@ class Loads:
         committed = list(filter(chosen, ledger.committed.values()))
         running = filter(chosen, (each.load for each in ledger.open_loads.values()))
         return [replace(load, bounds=[]) for load in [*committed[-LISTED_LOADS:], *running]]
+
+    async def _outlasting(
+        self, dataset: str, request: LoadRequest | HistoryRequest
+    ) -> tuple[Overlap, ...]:
+        """For each day of a replayed full load, the first rows that its original did not drop."""
+        if not (request.full and request.replay):
+            return ()
+        await self._host.log.sync()
+        ledger, own = self._store.state.ledger(dataset), request.id or ""
+        parts: dict[str, LoadRequest | DayLines] = (
+            {own: request}
+            if isinstance(request, LoadRequest)
+            else {id_of_day(own, each.day): each for each in request.days}
+        )
+        new = (part for load_id, part in parts.items() if load_id not in ledger.committed)
+        full = {part.day: overlaps.name_of(request.id, part.content) for part in new}
+        possible = list(overlaps.possible(ledger, full, reversed(ledger.receipts.values())))
+        found = await self.overlaps_among(possible) if possible else []
+        return tuple({each.day: each for each in found}.values())
 
     async def _before_commit(
         self, dataset: str, ticket: str
