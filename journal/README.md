@@ -321,6 +321,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Checking every field that crosses a border](every-field-that-crosses.md)
 - [What the default privacy limit cannot hide](what-the-default-cannot-hide.md)
 - [A stopped node counted as live again](bug-dead-node-came-back-as-live.md)
+- [Rows that were loaded again under a later day got their budget back](bug-reloaded-rows-got-their-budget-back.md)
 
 </details>
 
