@@ -240,6 +240,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A later export was refused if the earlier one committed just then](bug-later-matrix-refused-in-a-race.md)
 - [An emptied part dropped its users, and an export that was written twice was summed](bug-files-that-may-lack-lines.md)
 - [A cut Delta commit, an erasure by order, and wide digits](bug-cut-commits-and-wide-digits.md)
+- [A missing part dropped its users, and padded ids escaped an erasure](bug-missing-parts-and-padded-ids.md)
 
 </details>
 

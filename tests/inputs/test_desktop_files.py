@@ -140,3 +140,20 @@ def test_an_id_with_wide_or_other_digits_is_refused(tmp_path, lines):
 
 def test_names_and_titles_may_have_them(tmp_path):
     assert read(write(tmp_path, "a.csv", "user,item\n\u592a\u90ce\uff12,AKB\uff14\uff18\n"))
+
+
+def test_users_that_a_database_has_padded_are_refused():
+    frame = pd.DataFrame({"user": ["carmen", "ann   "], "item": "a"})
+    with pytest.raises(BadInput, match=r"row 2: .* padded"):
+        read(frame)
+    assert "ann   " in read(frame, verbatim_ids=True)
+
+
+def test_a_partition_with_a_longer_value_is_no_copy(tmp_path):
+    for name in "event=play", "event=replay":
+        (tmp_path / name).mkdir()
+        write(tmp_path, f"{name}/a.csv", TEXT)
+    assert read(tmp_path) == {"zoë": {"a": 6}}
+    (tmp_path / "event=replay").rename(tmp_path / "event=play - Kopie")
+    with pytest.raises(BadInput, match="one file and its copy"):
+        read(tmp_path)

@@ -127,3 +127,20 @@ def test_a_delta_commit_that_is_cut_at_a_line_s_end_is_refused(tmp_path, feed):
         commit.write_text("".join(actions[:kept]))
         with pytest.raises(BadInput, match="cut short"):
             read(tmp_path)
+
+
+def test_a_part_that_has_left_its_checksums_behind_is_missed(tmp_path):
+    parts = {SPARK(0): "", SPARK(1): ENDED, SPARK(2): UNENDED + "\n"}
+    export(tmp_path, parts | {f".{name}.crc": checksums(text) for name, text in parts.items()})
+    (tmp_path / SPARK(0)).unlink()
+    (tmp_path / SPARK(1)).rename(tmp_path / "plays.csv")
+    assert read(tmp_path) == ROWS
+    for name in SPARK(2), "plays.csv":
+        (tmp_path / name).unlink()
+        with pytest.raises(BadInput, match="has that file's checksums"):
+            read(tmp_path)
+
+
+def test_a_bare_header_does_not_show_that_its_writer_ends_lines(tmp_path):
+    files = {"shop_00001.csv": "user,item,n\n" + UNENDED, "shop_00002.csv": "user,item,n\n"}
+    assert read(export(tmp_path, files, marker=False)) == {"u2": {"7": 34}}

@@ -20,6 +20,7 @@ from farspan.inputs.files import File, is_denial, locate
 from farspan.inputs.manifests import Manifest, check_listed, manifests_in
 from farspan.inputs.partitions import Partition, is_date, is_partition
 from farspan.inputs.roles import is_time, role_of
+from farspan.inputs.truncation import check_no_part_gone
 from farspan.inputs.unfinished import SUCCESS
 
 DELTA_LOG = "_delta_log"
@@ -151,6 +152,7 @@ class Walker:
         elif kind == FileType.Directory:
             check_plain(place, listing)
             unfinished.check_finished(place, listing)
+            check_no_part_gone(place, listing)
             manifests = manifests_in(place, listing)
             for manifest in manifests:
                 del listing[manifest.file.path.name]

@@ -71,10 +71,13 @@ def _check_no_renamed_copies(sources: Sequence[Source]) -> None:
 
 
 def _adds_words(name: str, longer: str) -> bool:
-    """One that adds only a year or a date names another export."""
+    """One that adds only a year or a date names another export, as does another partition."""
     same = next((at for at, each in enumerate(name) if each != longer[at]), len(name))
-    is_dated = re.fullmatch(PERIOD, longer[same : same + len(longer) - len(name)])
-    return not is_dated and longer.endswith(name[same:]) and series_of(name) != series_of(longer)
+    added = longer[same : same + len(longer) - len(name)]
+    in_partition = "=" in name[:same].rpartition("/")[2] and "/" in name[same:]
+    if re.fullmatch(PERIOD, added) or (in_partition and re.fullmatch(r"[\w-]+", added)):
+        return False
+    return longer.endswith(name[same:]) and series_of(name) != series_of(longer)
 
 
 def _start_alike(one: Source, other: Source) -> bool:

@@ -208,7 +208,8 @@ def user_column(
         return None
     named = [name for name in names if role_of(name) == "user"]
     plain = [name for name in named if same_column(name, "user")]
-    if len(plain) == 1 or (named and len({*named, *filter(_may_be_an_id, names)}) == 1):
+    ids = [name for name in names if _may_be_an_id(name) or _is("id|key|pk", name)]
+    if len(plain) == 1 or (named and len({*named, *ids}) == 1):
         return names.index((plain or named)[0])
     raise BadInput(
         f"{file} has the columns {list(names)!r:.300}, whose names do not settle which holds the "

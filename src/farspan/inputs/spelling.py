@@ -16,6 +16,7 @@ from farspan.inputs.options import ReadOptions
 MISSING = "is missing"
 REWRITTEN = "is a number as a spreadsheet or float prints it, and would not match the plain one"
 RETYPED = "has digits other than 0 to 9, such as wide ones, and would not match the plain one"
+PADDED = "is padded with spaces, and would not match the same id in a CSV file or an erasure"
 INVISIBLE = "has a null, no-break or zero-width character, and would not match one that looks alike"
 DECOMPOSED = "is not in Unicode's composed form (NFC), and would not match one that looks alike"
 WRAPPED = "is wrapped as Python prints a value or a spreadsheet a formula, unlike the plain one"
@@ -64,7 +65,7 @@ class Spelling:
                 f"{where(len(ids) - 1)}: the user {last!r} looks like a spreadsheet's total; "
                 "remove that line, or take ids as they are written with --verbatim-ids"
             )
-        if damage := first_damage(ids, self._role):
+        if damage := first_damage(ids, self._role) or (self._role == "user" and _padding(ids)):
             first, what = damage
             raise BadInput(
                 f"{where(first)}: the {self._role} {what}; correct the export, or take ids as they "
@@ -94,6 +95,14 @@ def first_damage(ids: pa.Array, role: str = "user") -> tuple[int, str] | None:
     first = pc.index(pc.is_in(ids, pa.array(list(damaged), ids.type)), True).as_py()
     cause = damaged[text := ids[first].as_py()]
     return first, f"{cause} ({text})" if cause == MISSING else f"{text!a:.80} {cause}"
+
+
+def _padding(ids: pa.Array) -> tuple[int, str] | None:
+    """A database fills a CHAR(n) column's texts with spaces."""
+    first = pc.index(pc.ends_with(ids, " "), True).as_py()
+    if first < 0 or len(pc.utf8_length(ids).unique()) > 1:
+        return None
+    return first, f"{ids[first].as_py()!a:.80} {PADDED}"
 
 
 def _may_be_suspect(ids: pa.Array) -> bool:

@@ -7,18 +7,20 @@ has left beside it can: a manifest, checksums, a marker, and the other parts.
 import re
 import struct
 import zlib
+from collections.abc import Collection
 from itertools import islice
 
 from farspan.errors import BadInput
 from farspan.inputs.files import File
 from farspan.inputs.unfinished import SUCCESS, series_of
 
-PART = r"part[-_.]([mr]-)?\d+|data_\d{1,3}(?!\d)|\d+[_.]part[_.]|\d{5}-of-\d{5}|(?<![\dT])0{4}\d+"
+PART = r"part[-_.]([mr]-)?\d+|^data_\d{1,3}(?!\d)|\d+[_.]part[_.]|\d{5}-of-\d{5}|(?<![\dT])0{4}\d+"
 SPARK_PART = r"part-\d{5,}-.*[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}.*[-.]c\d{3}\..*"
 # Spark's data frames leave an empty file only for their first task, and MapReduce for any.
 EMPTY_TASK = r"part-00000\b.*|part-([mr]-)?\d{5}"
 _CHECKSUMS_HEAD = struct.Struct(">4si")  # a signature, and the bytes that each CRC-32 covers
 _CRC_BYTES = 4
+_HEADER_BYTES = 4096
 
 
 def is_proven_whole(file: File) -> bool:
@@ -53,6 +55,23 @@ def _has_its_checksums(file: File) -> bool:
             f"copy it again, or if you have edited it, remove {name}"
         )
     return True
+
+
+def check_no_part_gone(folder: File, listing: Collection[str]) -> None:
+    """Raise BadInput if checksums have outlived their file, and no other can be it, renamed."""
+    summed = {found[1] for name in listing if (found := re.fullmatch(r"\.([^._].*)\.crc", name))}
+    others = [name for name in listing if name not in summed and not name.startswith((".", "_"))]
+    gone = [
+        name
+        for name in sorted(summed.difference(listing))
+        if f"_{name}" not in listing
+        if (folder / f".{name}.crc").state().size_bytes > _CHECKSUMS_HEAD.size
+    ]
+    if len(gone) > len(others):
+        raise BadInput(
+            f"{folder} lacks {gone[0]}, though it has that file's checksums; copy it again, or if "
+            f"it should not count, remove .{gone[0]}.crc"
+        )
 
 
 def check_unended(file: File, line: int) -> None:
@@ -90,4 +109,8 @@ def _other_parts_end(file: File, is_marked: bool) -> bool:
         if name != own and not name.startswith(("_", "."))
         if (name.endswith(file.path.suffix) if is_marked else series_of(name) == series)
     )
-    return any(each.tail(2).rstrip(b"\0").endswith((b"\n", b"\r")) for each in islice(others, 3))
+    with file.open() as raw:
+        start = raw.read(_HEADER_BYTES)
+    tails = (each.tail(_HEADER_BYTES) for each in islice(others, 3))
+    of_lines = (tail for tail in tails if not start.startswith(tail))  # and not of a bare header
+    return any(tail.rstrip(b"\0").endswith((b"\n", b"\r")) for tail in of_lines)
