@@ -10,6 +10,8 @@ The same failure had shown twice on a very busy machine. It was put down to the 
 
 **Fix.** Each fault starts the clock, as the later ones always did. The shared deadline also caught any stall of over about 20 s in those jobs. A new test keeps that: no 20 s may pass there without a submission, the end of a fault or a new message.
 
+The end of the campaign had the same flaw. Up to 11 jobs, most of them begun after the last fault, shared 120 s, and used 55 and 92 s in two runs. Each now has that time from the end of the one before. The sites must still have mended 120 s after the faults, and no silence there may last 40 s. The old deadline caught one of 28 to 65 s.
+
 **Cost.** Jobs that get evenly slower no longer fail this test until one takes 120 s.
 
-**Tests.** `test_no_job_stalls_before_the_first_crash` in `tests/campaign`, under both policies.
+**Tests.** `test_no_job_stalls_before_the_first_crash` and `test_no_job_stalls_after_the_random_faults` in `tests/campaign`, under both policies.

@@ -7,7 +7,7 @@ from typing import TypeVar
 
 from farspan.errors import NotFound, NotReady, Unavailable
 
-HEAL_S = 120.0  # from the end of the faults until everything must be done and mended
+HEAL_S = 120.0  # after the faults: for the sites to mend, and for each job in its turn
 PAUSE_S = 0.4
 
 T = TypeVar("T")

@@ -86,19 +86,33 @@ def test_the_campaign_reaches_what_it_checks(folder):
     assert any("deadline" in reason and facts.setup.sites[-1] in reason for reason in reasons)
 
 
-def test_no_job_stalls_before_the_first_crash(folder):
+def _longest_silence_s(facts: Facts, since_s: float, until_s: float) -> float:
     """A busy machine doubles a job's time, but only a stall leaves a long silence in it."""
+    times_s = [
+        *(begun_s for begun_s, _ in facts.submissions.values()),
+        *(fault.end_s for fault in facts.record.of(Fault)),
+        *(
+            min(line.time_us for line in lines) / 1e6 - facts.setup.wall_offset_s
+            for lines in facts.messages.values()
+        ),
+    ]
+    return np.diff(np.clip(sorted([since_s, *times_s, until_s]), since_s, until_s)).max()
+
+
+def test_no_job_stalls_before_the_first_crash(folder):
     facts = Facts(record := Record(folder))
     crash = next(fault for fault in record.of(Fault) if fault.kind == "crash in a job")
-    begun = {job: s for job, (s, _) in facts.submissions.items() if s < crash.start_s}
-    assert len(begun) == 6
-    healed_s = [fault.end_s for fault in record.of(Fault) if fault.end_s < crash.start_s]
-    sent_s = [
-        min(line.time_us for line in lines) / 1e6 - facts.setup.wall_offset_s
-        for (job, *_), lines in facts.messages.items()
-        if job in begun
-    ]
-    assert np.diff(sorted([*begun.values(), *healed_s, *sent_s])).max() < STALL_S
+    assert 0 < _longest_silence_s(facts, record.of(Wave)[0].start_s, crash.start_s) < STALL_S
+
+
+def test_no_job_stalls_after_the_random_faults(folder):
+    facts = Facts(record := Record(folder))
+    settled_s = record.of(Recall)[-1].end_s
+    healed_s = max(
+        e.end_s for e in [*record.of(Fault), *record.of(Disaster)] if e.end_s < settled_s
+    )
+    ended_s = max(wave.end_s for wave in record.of(Wave) if wave.end_s < settled_s)
+    assert 0 < _longest_silence_s(facts, healed_s, ended_s) < 2 * STALL_S
 
 
 def _last(record: Record, kind: type, having: str) -> Event:

@@ -161,6 +161,9 @@ class Workload:
             finally:
                 self._start_the_clock()
                 self._ending.set()
+            mended_by_s = self._give_up_s
+            for site in self.members:
+                self._await_copies(site, mended_by_s)
         for future in futures:
             future.result()
         self._settle()
@@ -233,10 +236,12 @@ class Workload:
     def _start_the_clock(self) -> None:
         self._give_up_s = time.monotonic() + HEAL_S
 
-    def _insist(self, site: str, what: str, attempt: Callable[[], T | None]) -> T | None:
-        """Try until the attempt gives something, or it is too long since the faults ended."""
+    def _insist(
+        self, site: str, what: str, attempt: Callable[[], T | None], until_s: float | None = None
+    ) -> T | None:
+        """Try until the attempt gives something, or the clock has run out."""
         while not (result := attempt()):
-            if time.monotonic() > self._give_up_s:
+            if time.monotonic() > (until_s or self._give_up_s):
                 self._record.add(Goal(site=site, what=what, error="TimeoutError"))
                 break
             time.sleep(PAUSE_S / 2)
@@ -387,6 +392,8 @@ class Workload:
             status = self._await(where, job, lambda status: status.wan_bytes is not None)
             if status and status.state == "committed" and (where == site or self._disturbed(job)):
                 self._insist(where, f"a read of {job}", partial(self._fetch_of, where, status))
+        if self._ending.is_set():  # jobs take turns, so the next one's time starts here
+            self._start_the_clock()
 
     def _fetch_of(self, site: str, status: JobStatus) -> bool:
         sites = self.sites if self._disturbed(status.job) else [site]
@@ -506,9 +513,13 @@ class Workload:
             ledger.lines = [line for line in lines if line.direction == "out" and line not in known]
         return not ledger.error
 
+    def _await_copies(self, site: str, until_s: float | None = None) -> None:
+        client, what = self.clients[site], "two copies of everything"
+        self._insist(site, what, lambda: not unmended(client, self.setup), until_s)
+
     def _settle_site(self, site: str) -> None:
         client = self.clients[site]
-        self._insist(site, "two copies of everything", lambda: not unmended(client, self.setup))
+        self._await_copies(site)
         for model in self.setup.models:
             if opened := self._insist(
                 site, "a version", lambda m=model: self._open(client, m.name)
