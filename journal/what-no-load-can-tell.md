@@ -23,3 +23,18 @@ The site now refuses to add it under a second id, unless it has `--any-day`. The
 
 The first version failed an older test: after a readmission, a new id is the documented way to bring in lines that were erased. So the rule looks only at loads
 since the last readmission. An independent review found the same for a `replace`. The rule does not cover `--day`, which dates events and not an export.
+
+## A second look: could the doubtful cases be refused?
+
+Equal requests rule out a right answer, but not a refusal. A refusal is a fix if ordinary use never meets it.
+
+| refuse | result |
+| --- | --- |
+| Each load without `--day-column` that has a readmitted user | That is every night after every readmission. The remedy could only be to say that her old lines are gone, which `--from` has said. |
+| A load with the fingerprint of one from before her erasure | The doubtful export has her new lines, and other users' too, so its fingerprint is new. |
+| A row that contains her erased one | Whatever tests this for any row also gives the erased row away: start from all items, and take out one at a time. Salts and keys do not help, as the site has them. |
+| Equal lines for one day | Two quiet minutes of a feed are equal. A scheduler would not repeat the second, and its lines would be lost. |
+| The same file without any date | The released manual gives a new id as the way to add a file again. |
+| **Equal lines for one day, from the same unchanged files** | [Chosen](bug-one-file-added-twice-to-a-day.md). Two equal hours are two files, or one that was written twice. |
+
+So the argument holds for readmissions. For additions it had overlooked that the loader knows more than its requests say.

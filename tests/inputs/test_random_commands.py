@@ -197,7 +197,7 @@ class Loaders:
         except Conflict as error:
             dropped = begun and model.open.get(command.name) is not begun[0]
             assert dropped or model.may_refuse(command), "nothing spoke against the command"
-            if "rows of its users" in str(error):  # it was refused by a batch, and is not open
+            if "rows of its users" in str(error) or (begun and not dropped):  # it is not open
                 model.open.pop(command.name, None)
                 model.doubtful[command.seal] |= set() if was_awaited else {command.name}
             return "refused"

@@ -1,27 +1,30 @@
 """The same lines are known for the same in any order, and other lines never are."""
 
 from contextlib import contextmanager
+from datetime import date
 from fractions import Fraction
 from unittest.mock import Mock
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from farspan.client.history import ingest_any
 from farspan.errors import BadInput, Conflict, NotReady
 from farspan.inputs.staging import Staged
 from farspan.rows.batch import Batch
+from farspan.rows.commands.upkeep import Drop, Revive
 from farspan.rows.segments import segment, summing
-from tests.inputs.site import LINES, OTHER, TODAY, YESTERDAY, table
+from tests.inputs.site import LINES, OTHER, TODAY, YESTERDAY, table, with_and_without_days
 from tests.inputs.test_history import history
 from tests.rows.support import destroy
 
 AMOUNTS = [19.99, 0.07, 84.31, 3.3, 0.1]
 
 
-def amounts(values):
-    return Batch(["ann"], [0, len(values)], [0] * len(values), values)
+def amounts(values, op="replace"):
+    return Batch(["ann"], [0, len(values)], [0] * len(values), values, op)
 
 
 @contextmanager
@@ -190,3 +193,75 @@ def test_a_correction_s_rerun_ends_no_job_whose_file_is_only_out_of_reach(site, 
         site.call(loads._with_lost("d", [load], trial=False))
     site.sync()
     site.check(OTHER, cut)
+
+
+@pytest.mark.parametrize("op", ["replace", "add"])
+def test_an_earlier_release_s_batch_is_known_in_another_order(site, monkeypatch, op):
+    site.declare()
+    for name, first, again in ("b", AMOUNTS, sorted(AMOUNTS)), ("c", sorted(AMOUNTS), AMOUNTS):
+        with earlier_release(monkeypatch):
+            receipt = site.client.put("d", name, amounts(first, op))
+        if op == "replace":
+            site.fold_history()
+        site.client.put("d", f"after-{name}", amounts([1]))
+        assert site.client.put("d", name, amounts(again, op)) == receipt
+        other_user = Batch(["bo"], [0, 5], [0] * 5, again, op)
+        more = Batch(["ann", "bo"], [0, 5, 6], [0] * 6, [*again, 1], op)
+        other_op = amounts(again, "add" if op == "replace" else "replace")
+        for other in amounts([*again, 0.01], op), other_user, more, other_op:
+            with pytest.raises(Conflict, match="taken by other content"):
+                site.client.put("d", name, other)
+    site.check([("ann", "a", 1)])
+
+
+def test_a_sum_of_additions_does_not_pass_for_the_last_of_them(site):
+    site.declare()
+    for name, value in ("b", 0.1), ("c", 0.7):
+        site.client.put("d", name, amounts([value], "add"))
+    site.fold_history()
+    with pytest.raises(Conflict, match="taken by other content"):
+        site.client.put("d", "c", amounts([0.1, 0.7], "add"))
+
+
+@with_and_without_days
+@pytest.mark.parametrize("op", ["replace", "add"])
+def test_a_swap_is_noticed_in_an_earlier_release_s_load_that_sums_fractions(
+    site, monkeypatch, day, op
+):
+    sums, night = [("ann", "a", x) for x in AMOUNTS], {"load_id": "night", "op": op, "day": day}
+    site.declare(day)
+    site.load(older := [("bo", "c", 1)], day=day and TODAY)
+    with earlier_release(monkeypatch):
+        site.load([("a", "b", 1), ("cy", "a", 1), *sums], **night)
+    site.erase_now("cy"), site.fold_history()
+    same = sorted([("a", "b", 1), ("cy", "a", 1), *sums])
+    assert not site.load(same, correct=True, **night).corrected
+    with pytest.raises(Conflict, match="had other lines"):
+        site.load(swapped := [("b", "a", 1), ("cy", "a", 1), *sums], **night)
+    site.load(swapped, correct=True, **night)
+    site.check([*older, ("b", "a", 1), ("ann", "a", float(sum(map(Fraction, AMOUNTS))))])
+
+
+@pytest.mark.parametrize("dating", [{"day": TODAY}, {"day_column": "at"}])
+def test_a_day_takes_equal_lines_twice_but_not_from_the_same_file(site, tmp_path, dating):
+    def add(name, load_id, **options):
+        path = tmp_path / f"{name}.parquet"
+        ingest_any(site.connection, "d", path, op="add", load_id=load_id, **dating, **options)
+
+    site.declare(TODAY)
+    for name in "hour-1", "hour-2":
+        pq.write_table(history([("ann", "a", 1, TODAY)]), tmp_path / f"{name}.parquet")
+    (tmp_path / "latest.parquet").symlink_to(tmp_path / "hour-1.parquet")
+    add("hour-1", "first"), add("hour-2", "second"), add("hour-1", "first")
+    for name in "hour-1", "latest":
+        with pytest.raises(Conflict, match="already added to dataset d as load first;"):
+            add(name, "again", seal="night")
+    site.check([("ann", "a", 2)])
+    add("hour-1", "meant", any_day=True), add("hour-1", "others", key_prefix="x")
+    (tmp_path / "hour-2.parquet").rename(tmp_path / "hour-1.parquet")
+    add("hour-1", "written-anew")
+    site.check([("ann", "a", 4), ("xann", "a", 1)])
+    for step in Drop("d", TODAY), Revive("d", date.min):  # as after a leap of the clocks
+        site.call(site.service.store.table.propose(step))
+    add("hour-1", "reloaded")
+    site.check([("ann", "a", 1)])

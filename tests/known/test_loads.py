@@ -38,20 +38,11 @@ def test_a_day_s_lines_that_are_added_again_under_a_new_id_are_refused(site):
         site.load([("ann", "a", 1)], op="add", load_id="monday-again", day=TODAY)
 
 
-@known("only the digest of its sums in their first order is stored", raises=Conflict)
-def test_an_earlier_release_s_batch_is_known_in_another_order(site, monkeypatch):
+@known("its rows are summed with others, and its digest depends on their order", raises=Conflict)
+def test_an_earlier_release_s_addition_is_known_in_another_order_once_folded(site, monkeypatch):
     site.declare()
     for name, first, again in ("b", AMOUNTS, sorted(AMOUNTS)), ("c", sorted(AMOUNTS), AMOUNTS):
         with earlier_release(monkeypatch):
-            site.client.put("d", name, amounts(first))
-        site.client.put("d", name, amounts(again))
-
-
-@known("its digest cannot tell other lines from another order")
-def test_a_swap_is_noticed_in_an_earlier_release_s_load_that_sums_fractions(site, monkeypatch):
-    sums = [("ann", "a", value) for value in AMOUNTS]
-    site.declare()
-    with earlier_release(monkeypatch):
-        site.load([("a", "b", 1), *sums], load_id="night")
-    with pytest.raises(Conflict):
-        site.load([("b", "a", 1), *sums], load_id="night")
+            site.client.put("d", name, amounts(first, "add"))
+        site.fold_history()
+        site.client.put("d", name, amounts(again, "add"))

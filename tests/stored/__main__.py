@@ -17,6 +17,7 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import scipy.sparse as sp
 
 from farspan import Client
@@ -144,6 +145,21 @@ def date_and_share_rows(client):
         add_to_shared_day(client, today, name, value)
 
 
+def overlap_a_full_load(client):
+    """Leave the note of an overlap here and at the other site, and the origin of an addition."""
+
+    def meanwhile(stage, share):
+        if stage == "saving":
+            client.rows.put("overlapped", "live", Batch(["bo"], [0, 1], [0], [1]), day=today)
+
+    today, lines = datetime.now(UTC).date(), pa.table({"user": ["ann"], "item": [0]})
+    client.rows.create_dataset("overlapped", columns=1, window_days=3660)
+    client.ingest("overlapped", lines, day=today, full=True, on_progress=meanwhile)
+    with tempfile.NamedTemporaryFile(suffix=".parquet") as file:
+        pq.write_table(lines, file.name)
+        client.ingest("overlapped", file.name, op="add", load_id="hour", day=today)
+
+
 def live(federation):
     """Play the history, and return what a later release must find."""
     history, (east, west) = History(federation), SITES
@@ -181,6 +197,7 @@ def live(federation):
     window = slide_a_window(federation, history)
     leave_a_history_open(home)
     date_and_share_rows(home)
+    overlap_a_full_load(home)
     OperatorClient(home.connection).revoke(Revoke(east, "abc123", "lost"))
 
     # One site's log keeps every command, and the other's becomes a checkpoint of every table.

@@ -78,6 +78,8 @@ def ingest_history(
     first = min(today - timedelta(found.window_days or 0), rows.first_day(dataset))
     earlier = rows.loads(dataset, run.load_id) if run.correct else []
     if run.correct and op is None:
+        if not earlier:
+            loading.check_no_erasure(rows, dataset, run)
         run = loading.keep_op(run, earlier)
     if run.correct:
         run = structs.replace(run, seen_index=max((load.index for load in earlier), default=0))
@@ -136,6 +138,7 @@ def _save(
         seen_index=run.seen_index,
         days=[each for each in declared_days if each.day in days],
         first_day=first,
+        origin=loading.origin_of(sources, run),
     )
     trial = partial(client.begin_history, dataset, request, trial=True)
     unlike = loading.false_repeats(client, dataset, run, trial, lambda load: lines_of(load.day))

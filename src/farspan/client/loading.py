@@ -1,5 +1,6 @@
 """Loads files, matrices and tables into a dataset. A job sees all of a load, or none of it."""
 
+import hashlib
 import re
 from collections.abc import Callable, Sequence
 from datetime import date
@@ -21,7 +22,6 @@ from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.inputs.columns import Columns
 from farspan.inputs.entries import Source
 from farspan.inputs.folders import may_have_failed
-from farspan.inputs.ids import hash_texts, scramble
 from farspan.inputs.options import ReadOptions, UnknownItems
 from farspan.inputs.partitions import check_day
 from farspan.inputs.pool import Pool
@@ -29,12 +29,15 @@ from farspan.inputs.sources import check_row_order, open_sources, readings
 from farspan.inputs.staging import Staged
 from farspan.rows.api import (
     LOAD_NAME,
+    NO_LINES,
+    OTHER_ORDER,
     OTHER_ROWS,
     Dataset,
     Load,
     LoadRequest,
     RowNumbers,
     id_of_erased,
+    id_of_erasing,
 )
 from farspan.rows.batch import WAITING, Batch, Op
 from farspan.specs import Name, plain_words
@@ -193,7 +196,7 @@ def ingest(
         earlier = RowsClient(connection, declared.meant).loads(dataset, load_id)
         run = replace(run, seen_index=max((load.index for load in earlier), default=0))
         if not (op or earlier):
-            _check_no_erasure(RowsClient(connection, declared.meant), dataset, run)
+            check_no_erasure(RowsClient(connection, declared.meant), dataset, run)
         run = run if op else keep_op(run, earlier)
 
     with streams.watching(declared, data):
@@ -218,7 +221,7 @@ def ingest(
 
 def keep_op(correction: Run, earlier: Sequence[Load]) -> Run:
     """The correction with the op of its id's last committed load, or else of its open one."""
-    original = max(earlier, key=lambda load: (load.committed, load.index), default=None)
+    original = max(earlier, key=lambda e: (e.committed, e.index, e.time_us), default=None)
     if original is None or original.op != "add":
         return correction
     if correction.full:
@@ -229,14 +232,25 @@ def keep_op(correction: Run, earlier: Sequence[Load]) -> Run:
     return replace(correction, op="add")
 
 
-def _check_no_erasure(client: RowsClient, dataset: str, correction: Run) -> None:
+def check_no_erasure(client: RowsClient, dataset: str, correction: Run) -> None:
     """An erasure is no load, so its correction would save the rows that it means to erase."""
-    first = client.receipt(dataset, id_of_erased(correction.load_id or "", 0))
-    if first and first.op == "erase":
+    name = correction.load_id or ""
+    receipts = [client.receipt(dataset, each) for each in (name, id_of_erased(name, 0))]
+    unfinished = client.loads(dataset, id_of_erasing(name))
+    if unfinished or any(each and each.op == "erase" for each in receipts):
         raise Conflict(
             f"{correction.load_id} is the id of an erasure, which cannot be corrected; erase "
-            "further users with --op erase and a new id, or let some back with `rows readmit`"
+            "further users with --op erase and a new id, or let some back with `rows readmit`; "
+            "to load rows under this id, pass --op replace or --op add"
         )
+
+
+def origin_of(sources: Sequence[Source], run: Run) -> str:
+    """As in `LoadSettings`. Lines that are not from files have none."""
+    origins = sorted(each.origin for each in sources if each.origin)
+    if run.op != "add" or run.any_day or not origins:
+        return ""
+    return hashlib.sha256(ascii(origins).encode()).hexdigest()[:32]
 
 
 def open_checked(data: Any, options: ReadOptions, run: Run) -> list[Source]:
@@ -278,8 +292,7 @@ def false_repeats(
 ) -> tuple[str, ...]:
     """The ids of the loads that the site would take this one to repeat, but that had other lines.
 
-    A load from before 0.8.0 has no checksum, but the site has the digests of its batches. Those
-    depended on the lines' order wherever fractions were summed, so such batches prove nothing.
+    A load from before 0.8.0 has no checksum, so the site compares its batches.
     """
 
     def differs(load: Load) -> bool:
@@ -289,25 +302,18 @@ def false_repeats(
             try:
                 client.stage_batch(dataset, load, number, batch)
             except Conflict as error:
-                if OTHER_ROWS not in str(error):
-                    raise
-                if not _sums_fractions(batch):
+                if OTHER_ROWS in str(error):
                     return True
+                if OTHER_ORDER not in str(error):
+                    raise
         return False
 
     earlier = client.loads(dataset, run.load_id) if run.load_id else []
-    if not (weak := {load.id for load in earlier if load.committed and not load.checksum}):
+    filled = (load for load in earlier if load.committed and load.content != NO_LINES)
+    if not (weak := {load.id for load in filled if not load.checksum}):
         return ()
     repeated = (load for load in trial() if load.committed and load.id in weak and load.bounds)
     return tuple(load.id for load in repeated if differs(load))
-
-
-def _sums_fractions(batch: Batch) -> bool:
-    keys = np.repeat(scramble(hash_texts(batch.keys)), np.diff(batch.indptr))
-    pairs = keys + batch.indices.astype(np.uint64)
-    _, places, counts = np.unique(pairs, return_inverse=True, return_counts=True)
-    values = batch.values[counts[places] > 1]
-    return not np.array_equal(values, np.rint(values)) or np.abs(values).sum() >= 2**52
 
 
 def try_out(client: RowsClient, dataset: str, staged: Staged, run: Run) -> None:
@@ -417,6 +423,7 @@ def begin(client: RowsClient, dataset: str, staged: Staged, run: Run, trial: boo
         index_base=staged.index_base,
         seen_index=run.seen_index,
         unlike=run.unlike,
+        origin=origin_of(staged.sources, run) if run.day else "",
         night=run.night and staged.op == "replace",
     )
     return client.begin_load(dataset, request, trial=trial)

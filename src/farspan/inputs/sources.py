@@ -245,7 +245,8 @@ def _open_file(file: File, options: ReadOptions) -> Source:
         _check_unchanged(file, state)
 
     small = (TINY_BYTES if file.is_local else 0) < size_bytes <= SMALL_BYTES
-    return replace(source, read=read, small=small, size_bytes=size_bytes)
+    origin = f"{file.real_path()} {state}"
+    return replace(source, read=read, small=small, size_bytes=size_bytes, origin=origin)
 
 
 def _open_empty(file: File, kind: Format | None, is_whole: bool) -> Source:

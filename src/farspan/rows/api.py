@@ -1,5 +1,6 @@
 """What clients and other services send to the row service, and what they get back."""
 
+import hashlib
 from datetime import date
 from typing import Annotated, Any, NamedTuple
 
@@ -23,6 +24,7 @@ BatchId = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.:@=+-]{0,199}\Z
 LOAD_NAME = r"[A-Za-z0-9][A-Za-z0-9_.@=+-]{0,149}"
 NO_LINES = "0" * 17  # the `content` of a load without lines
 OTHER_ROWS = "had other rows in that batch"  # ends the error for a false repeat of a committed one
+OTHER_ORDER = "had other rows, or summed fractions in another order before release 0.9.0"
 MAX_WINDOW_DAYS = 3660
 LoadName = Annotated[str, Meta(pattern=rf"\A{LOAD_NAME}\Z")]
 WindowDays = Annotated[int, Meta(ge=1, le=MAX_WINDOW_DAYS)]
@@ -123,6 +125,8 @@ class LoadSettings(Spec, frozen=True, kw_only=True):
     seen_index: Annotated[int, Meta(ge=0, le=2**62)] | None = None
     # The ids of loads without a checksum that have its `content`, but other batches.
     unlike: Annotated[tuple[LoadName, ...], Meta(max_length=MAX_WINDOW_DAYS + 2), ADDED] = ()
+    # Of an addition with days: a hash of its files' paths and versions, which a day takes once.
+    origin: Annotated[Checksum, ADDED] = ""
 
 
 class RowNumbers(Spec, frozen=True, kw_only=True):
@@ -187,6 +191,7 @@ class Load(Struct, frozen=True, kw_only=True):
     checksum: str = ""
     row_prefix: str | None = None  # of its keys, if those are a matrix's row numbers
     history: str | None = None  # the id of the history that it is a day of, and commits with
+    origin: str = ""  # as in `LoadSettings`
 
     @property
     def committed(self) -> bool:
@@ -205,6 +210,11 @@ class Load(Struct, frozen=True, kw_only=True):
 def id_of_erased(erasure: str, number: int) -> str:
     """The id of one of an erasure's batches."""
     return f"{erasure}:{number}"
+
+
+def id_of_erasing(erasure: str) -> str:
+    """The id of the load that stages a large erasure. It leaves the erasure's own to the loads."""
+    return f"erase-{hashlib.sha256(erasure.encode()).hexdigest()[:32]}"
 
 
 def id_of_day(history: str, day: date | None) -> str:

@@ -72,7 +72,7 @@ class RowService:
         self._shards = Shards(store)
         self._changes = Changes(store, self._shards, self.catalogues)
         self._upgrader = Upgrader(store, self._shards, timing)
-        self._intake = Intake(store)
+        self._intake = Intake(store, self._shards)
         self._batches = Batches(store, self._shards, self._intake)
         self.erasing = Erasing(store, self._shards, self._intake, self._batches)
         self.loading = Loads(store, self._shards, self._intake, self.erasing, timing)

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from farspan.errors import BadInput, Conflict, NotFound, NotReady, Refused, Unavailable
 from farspan.rows.api import (
     BUCKETS,
+    OTHER_ORDER,
     BlockingRow,
     Dataset,
     Load,
@@ -398,6 +399,8 @@ class Ledger(FormerLedger, Struct, dict=True):
         """The receipt that a retry gets, if the batch is already saved."""
         receipt = self.receipts.get(batch_id)
         taken = f"batch id {batch_id} of dataset {self.dataset.name} is taken by"
+        if receipt and not digest:
+            raise Conflict(f"{taken} other content, as far as can be told: it {OTHER_ORDER}")
         if receipt and receipt.digest != digest:
             raise Conflict(f"{taken} other content")
         if receipt and receipt.day != day:

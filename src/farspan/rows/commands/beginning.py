@@ -70,6 +70,7 @@ class _Begin(Change):
             columns=min(request.columns, ledger.dataset.columns),
             day=lines.day,
             full=request.full,
+            origin=request.origin,
             bounds=bounds,
             batches=len(bounds) - 1,
         )
@@ -98,6 +99,8 @@ class _Begin(Change):
         if not new:
             if self.strict_ids and overtaken and running:  # whose other lines would win unnoticed
                 raise _overtaken(request)
+            if self.strict_ids and request.correct:  # a lost correction's replay would undo it
+                state.check_takes(request.replay)
             return earlier if self.trial else self._rerun(state, entry, earlier, running, overtaken)
         has_lines = any(each.load.content != NO_LINES for each in wanted)
         for each in new:
@@ -309,7 +312,7 @@ def _resumed(running: OpenLoad, new: OpenLoad) -> OpenLoad:
         running,
         staged=running.staged if alike else running.checked_until(0),
         night=new.night,
-        load=replace(running.load, index=new.load.index),
+        load=replace(running.load, index=new.load.index, origin=new.load.origin),
         touched_us=new.touched_us,
         any_day=new.any_day,
         numbered=new.numbered,

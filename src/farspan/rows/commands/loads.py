@@ -199,7 +199,7 @@ class CommitHistory(_Commit):
 
 
 class RefuseCorrection(Change):
-    """Its batches have shown that it should not have begun. Its label is as it was before."""
+    """It has turned out that it cannot commit. Its label is as it was before."""
 
     dataset: str
     load_id: str
@@ -309,6 +309,7 @@ def check_may_commit(ledger: Ledger, running: OpenLoad, revised: bool, shares_da
         (corrections.check_alone if revised else declared.check_alone)(ledger, running)
     if running.collides:
         raise guards.keys_collide(ledger.dataset.name)
+    exports.check_files_not_added(ledger, load)
     if not running.any_day:
         drops_before_us = running.since_us if load.full else 0
         exports.check_not_late(ledger, load.op, load.as_of, exports.FOR_LOAD, drops_before_us)

@@ -37,21 +37,39 @@ def check_not_late(
 
 
 def check_not_added(ledger: Ledger, load: Load) -> None:
-    """An export with the date and the lines of another is that export, whatever its id.
+    """An export with the date and the lines of another is that export, whatever its id."""
+    for other in _equal_additions(ledger, load) if load.as_of else ():
+        if other.as_of == load.as_of:
+            raise _already_added(ledger, f"this export of {load.as_of} was", other)
 
-    After a readmission or a `replace`, though, a new id is the way to bring its lines back.
-    """
-    if load.op != "add" or not load.as_of:
+
+def check_files_not_added(ledger: Ledger, load: Load) -> None:
+    """A day may have equal lines twice, but not from the very same files."""
+    for other in _equal_additions(ledger, load) if load.origin else ():
+        stored = (part for part in ledger.segments.values() if part.day == load.day)
+        stamps = other.time_us, other.time_us  # a day that expired too early is loaded again
+        if other.origin == load.origin and any(part.has_stamps(*stamps) for part in stored):
+            raise _already_added(ledger, f"the lines of {load.day} in these files were", other)
+
+
+def _equal_additions(ledger: Ledger, load: Load) -> Iterator[Load]:
+    """After a readmission or a `replace`, a new id is the way to bring lines back."""
+    if load.op != "add" or not ledger.writers_of(load.day).added_us:
         return
     since_us = max((bar.time_us for bar in ledger.bars if bar.from_day), default=0)
     for other in takewhile(lambda e: e.time_us > since_us, reversed(ledger.committed.values())):
-        if other.op == "replace" and other.rows:
-            return
-        if other.as_of == load.as_of and other.rows and other.checksum and other.has_lines_of(load):
-            raise Conflict(
-                f"this export of {load.as_of} was already added to dataset {ledger.dataset.name} "
-                f"as load {other.id}; if its lines really happened twice, pass --any-day"
-            )
+        if other.day == load.day and other.rows:
+            if other.op == "replace":
+                return
+            if other.checksum and other.has_lines_of(load):
+                yield other
+
+
+def _already_added(ledger: Ledger, subject: str, other: Load) -> Conflict:
+    return Conflict(
+        f"{subject} already added to dataset {ledger.dataset.name} as load {other.name}; if its "
+        "lines really happened twice, pass --any-day"
+    )
 
 
 def undoes_batches(ledger: Ledger, as_of: date | None, remedy: str) -> Conflict:

@@ -13,7 +13,6 @@ import numpy as np
 
 from farspan.errors import Conflict, Unavailable
 from farspan.rows.api import Load, LoadRequest
-from farspan.rows.commands.loads import RefuseCorrection
 from farspan.rows.reading.shards import Shards, split, stored_bytes
 from farspan.rows.segments import segment
 from farspan.rows.segments.records import SLOTS, STAMP, Offsets, longs
@@ -58,16 +57,14 @@ class Collisions:
             await self.check_keys(dataset, request.day, keys, guarded)
 
     async def check_correction(self, dataset: str, running: OpenLoad, keys: Texts) -> int:
-        """Drop the load if it needs new keys, and these are not. Returns `Staged.new_at_us`."""
+        """Refuse the load if it needs new keys, and these are not. Returns `Staged.new_at_us`."""
         ledger, load = self._store.state.ledger(dataset), running.load
         if not corrections.needs_new_keys(ledger, running):
             return 0
         last_us = ledger.writers_of(load.day).last_us
         why = f"other loads or batches have rows of its users in {load.day}"
         guard = Guard(corrections.refusal(ledger, load, why))
-        if await self._collide(dataset, load.day, keys, guard):
-            await self._store.table.propose(RefuseCorrection(dataset, load.id, load.ticket))
-            raise guard.refusal
+        await self.check_keys(dataset, load.day, keys, [guard])
         return last_us
 
     async def check_keys(

@@ -14,10 +14,12 @@ from farspan.rows.api import BUCKETS, Dataset, Receipt
 from farspan.rows.batch import MAX_BATCH_BYTES, WAITING, Batch
 from farspan.rows.commands import Command
 from farspan.rows.commands.batches import Saved, When
+from farspan.rows.reading.shards import Shards
 from farspan.rows.segments import pages, segment
 from farspan.rows.state import FOREVER_US, Bar
 from farspan.rows.storage.store import Store
 from farspan.rows.table import erasures
+from farspan.rows.writing import comparing
 from farspan.rows.writing.resending import take_again
 from farspan.rows.writing.today import Today
 from farspan.sitelog.clock import DATING_US
@@ -63,8 +65,8 @@ class Sifter:
 
 
 class Intake:
-    def __init__(self, store: Store) -> None:
-        self._store = store
+    def __init__(self, store: Store, shards: Shards) -> None:
+        self._store, self._shards = store, shards
         self._host = host = store.host
         self.today = Today(store)
         batches = host.config.memory_bytes // (BATCHES_IN_MEMORY_BUDGET * MAX_BATCH_BYTES)
@@ -126,7 +128,7 @@ class Intake:
 
     async def take_again(self, receipt: Receipt, sent: Batch, day: date | None) -> str:
         """Use a batch to repair what the site has lost of it. Returns the receipt's digest if it
-        is that batch, and else its own.
+        is that batch, its own if it is another, and an empty one if that can no longer be told.
         """
         bars = self._store.state.ledger(receipt.dataset).bars
         kept = await Sifter(self._store, sent, day).kept(bars, receipt.time_us)
@@ -142,7 +144,14 @@ class Intake:
                     await take_again(self._store, receipt, built.content)
                     return digest
                 digests.append(digest)
-        return receipt.digest if receipt.sent_digest in digests else digests[0]
+            if receipt.sent_digest in digests:
+                return receipt.digest
+            sums_fractions = await self._host.io(comparing.sums_fractions, kept.batch)
+            if sent.op != receipt.op or not sums_fractions:
+                return digests[0]
+            built, _ = await self._build(kept.batch, buckets=receipt.buckets)
+            same = await comparing.has_same_rows(self._store, self._shards, receipt, built)
+        return "" if same is None else receipt.digest if same else digests[0]
 
     async def _build(
         self,

@@ -2,8 +2,8 @@
 
 import asyncio
 import secrets
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
 from datetime import date
 
 from msgspec.structs import replace
@@ -12,18 +12,27 @@ from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows.api import (
     NO_LINES,
+    OTHER_ORDER,
     OTHER_ROWS,
     DayLines,
     HistoryRequest,
     Load,
     LoadRequest,
     id_of_day,
+    id_of_erasing,
 )
 from farspan.rows.batch import Batch
 from farspan.rows.commands.batches import DropCorrected, When
 from farspan.rows.commands.beginning import BeginHistory, BeginLoad
 from farspan.rows.commands.large_erasures import CommitErasure
-from farspan.rows.commands.loads import CommitHistory, CommitLoad, DropIdleLoads, StageBatch, find
+from farspan.rows.commands.loads import (
+    CommitHistory,
+    CommitLoad,
+    DropIdleLoads,
+    RefuseCorrection,
+    StageBatch,
+    find,
+)
 from farspan.rows.reading.shards import Shards
 from farspan.rows.segments import segment
 from farspan.rows.state import FOREVER_US, OpenLoad
@@ -62,7 +71,7 @@ class Loads:
         ticket, erasure = secrets.token_hex(8), ""
         if request.op == "erase":  # its batches' receipts keep its id, and no restore holds it up
             erasure = request.id or ""
-            own_id = request.id and f"erase-{segment.digest_of(erasure.encode())}"
+            own_id = request.id and id_of_erasing(erasure)
             request = replace(request, id=own_id, correct=False, seen_index=None, replay=True)
         asked = dataset, generation, request, ticket, today, trial
         begin = BeginLoad(*asked, revised=True, shares_days=True, strict_ids=True, erasure=erasure)
@@ -107,12 +116,14 @@ class Loads:
         if load.op == "erase":
             await self._erasing.stage(dataset, found, number, batch)
             return
-        new_at_us = await self._collisions.check_correction(dataset, found, batch.keys)
+        async with self._refusing(dataset, ticket):
+            new_at_us = await self._collisions.check_correction(dataset, found, batch.keys)
         sifter, stored = Sifter(self._store, batch, load.day or load.as_of), None
         for _ in range(ATTEMPTS):
             bars = list(self._store.state.ledger(dataset).bars)
             if (kept := await sifter.kept(bars)) is not stored:
-                checked_us = await self._collisions.check_batch(dataset, found, kept.batch.keys)
+                async with self._refusing(dataset, ticket):
+                    checked_us = await self._collisions.check_batch(dataset, found, kept.batch.keys)
                 saved, stored = await self._intake.save(kept, buckets), kept
             stage = StageBatch(
                 dataset, load_id, ticket, number, saved, len(bars), new_at_us, checked_us
@@ -123,7 +134,8 @@ class Loads:
 
     async def commit(self, dataset: str, load_id: str, ticket: str) -> Load:
         """The last check of a large load may outlast a request. The retry then finds its result."""
-        return await asyncio.shield(self._commit(dataset, load_id, ticket))
+        async with self._refusing(dataset, ticket):
+            return await asyncio.shield(self._commit(dataset, load_id, ticket))
 
     async def _commit(self, dataset: str, load_id: str, ticket: str) -> Load:
         for _ in range(ATTEMPTS):
@@ -149,9 +161,21 @@ class Loads:
         today, _ = await self._intake.today.for_load(dataset, None)
         found = await self._before_commit(dataset, ticket)
         commit = CommitHistory(dataset, history, ticket, *found, shares_days=True, today=today)
-        loads = await self._store.table.propose(commit, list[Load])
+        async with self._refusing(dataset, ticket):
+            loads = await self._store.table.propose(commit, list[Load])
         failpoint("rows.after_commit")
         return loads
+
+    @asynccontextmanager
+    async def _refusing(self, dataset: str, ticket: str) -> AsyncIterator[None]:
+        """A correction that is refused after its beginning leaves all as if it had not begun."""
+        try:
+            yield
+        except Conflict:
+            loads = (each.load for each in self._store.state.ledger(dataset).open_loads.values())
+            if load := next((e for e in loads if e.ticket == ticket and e.corrects), None):
+                await self._store.table.propose(RefuseCorrection(dataset, load.id, ticket))
+            raise
 
     def listed(self, dataset: str, load_id: str | None) -> list[Load]:
         """The latest committed ones, oldest first, and then the open ones.
@@ -242,8 +266,10 @@ class Loads:
         own = (load.id, load.time_us, buckets)
         receipt = next((r for r in receipts if (r.load, r.time_us, r.buckets) == own), None)
         day = load.day or load.as_of
-        if receipt and await self._intake.take_again(receipt, batch, day) != receipt.digest:
-            raise Conflict(f"load {load.id} of dataset {dataset} {OTHER_ROWS}")
+        digest = receipt and await self._intake.take_again(receipt, batch, day)
+        if receipt and digest != receipt.digest:
+            cause = OTHER_ROWS if digest or load.checksum else OTHER_ORDER
+            raise Conflict(f"load {load.id} of dataset {dataset} {cause}")
 
     async def _keep_dropping_idle(self) -> None:
         """By the log's time. A leap of the clocks only costs a loader its staged batches."""
