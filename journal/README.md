@@ -206,6 +206,12 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Three faults of nights without files](bug-three-faults-of-empty-nights.md)
 - [A renewed job lacked a correction that came as it made its cut](bug-correction-between-seal-and-cut.md)
 - [A replayed full load dropped the loads that had overlapped it](bug-replay-forgot-what-overlapped.md)
+- [A correction at a recovering site was undone by an older one](bug-correction-during-a-recovery.md)
+- [Correcting the id of `rows erase` saved the rows that it meant to erase](bug-correction-of-an-erasure-by-keys.md)
+- [A history with an emptied day could not change its op](bug-correction-with-another-op.md)
+- [An earlier release's sums of fractions could not be compared](bug-old-sums-in-another-order.md)
+- [One file could be added twice to a day](bug-one-file-added-twice-to-a-day.md)
+- [A correction that was refused at its commit held its label](bug-refused-correction-held-its-label.md)
 
 </details>
 

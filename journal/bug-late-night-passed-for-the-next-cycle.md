@@ -34,3 +34,7 @@ also read `mon-14` and `tue-08` as days of the month. Each is now refused, since
 **Cost.** A name with two readings needs `--any-day` once: `mon` after `fri`, or `fri-02` after `thu-22`. A night from
 before the dataset's first one still passes if its name is higher and not next to the turn, as `week-40` is after a
 first night `week-02`. Names without a number, month or weekday have no order.
+
+**Later.** An independent test of the clients got `jan-5-fixed` past `jan-6`, and `DAY-am` past `DAY-pm`, since names
+with other words were not compared. Nights are now compared as far as they are spelled alike, and the times of day have
+their order.

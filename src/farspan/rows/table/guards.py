@@ -121,7 +121,7 @@ def _later_night(ledger: Ledger, night: str) -> Load | None:
 def _comparable(night: str, loads: Iterable[Load]) -> Iterator[tuple[Load, int]]:
     """Those with rows and with a name like the night's, each with how far it is ahead of that."""
     for load in loads:
-        is_night = load.as_of in night_names.days_in(load.id)
+        is_night = load.seal == load.id or load.as_of in night_names.days_in(load.id)
         if load.rows and (ahead := night_names.compare(night, load.id, is_night)) is not None:
             yield load, ahead
 

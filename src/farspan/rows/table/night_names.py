@@ -7,14 +7,15 @@ or a year. One that can be read both as late and as the next counts as late.
 import re
 from contextlib import suppress
 from datetime import date
-from itertools import pairwise
+from itertools import pairwise, takewhile
 from typing import NamedTuple
 
 YEAR = r"(?<!\d)(20\d\d)"
 YEAR_FIRST = YEAR + r"(?:(\d\d)(\d\d)|[-_.](\d\d?)[-_.](\d\d?))"
 MONTHS = "january february march april may june july august september october november december"
 WEEKDAYS = "monday tuesday wednesday thursday friday saturday sunday"
-MONTH, WEEKDAY, NUMBER = "M", "W", "N"
+TIMES = {"am": 0, "morning": 0, "noon": 1, "midday": 1, "pm": 2, "afternoon": 2, "evening": 3}
+MONTH, WEEKDAY, NUMBER, TIME = "M", "W", "N", "T"
 _CYCLES = {MONTH: 12, WEEKDAY: 7}
 _TURNS = {  # from the end of a week or a year to the start of the next
     WEEKDAY: {(6, 0)},
@@ -24,7 +25,7 @@ _TURNS = {  # from the end of a week or a year to the start of the next
 
 
 class _Part(NamedTuple):
-    kind: str  # MONTH, WEEKDAY, NUMBER, or else the word itself
+    kind: str  # MONTH, WEEKDAY, NUMBER, TIME, or else the word itself
     place: int = 0
 
 
@@ -48,17 +49,16 @@ def compare(night: str, other: str, is_night: bool = True) -> int | None:
     alike = [part.kind for part in own] == [part.kind for part in its]
     if (is_night or alike) and days and its_days and (apart := max(its_days) - max(days)):
         return apart.days
-    if not alike:
-        return None
-    if not (differences := _differences(own, its)):
-        return 0
+    if not ((is_night or alike) and (differences := _differences(own, its))):
+        return 0 if alike else None
+    if days:  # `1-pm` follows `11-am`
+        _, place, its_place = min(differences, key=lambda each: each[0] != TIME)
+        return its_place - place
     (kind, place, its_place), *rest = differences
     ahead = its_place - place
-    if days:
-        return ahead
     if kind == WEEKDAY and any(1 <= a < b <= 31 and (b - a - ahead) % 7 == 0 for _, a, b in rest):
         return 1  # the numbers fit as days of one month
-    if _TURNS[kind] & {(place, its_place), (its_place, place)}:
+    if _TURNS.get(kind, set()) & {(place, its_place), (its_place, place)}:
         return -ahead
     if (cycle := _CYCLES.get(kind)) and ahead % cycle <= cycle // 3:
         return 1  # it may be from the end of the cycle before
@@ -72,10 +72,14 @@ def is_between(night: str, first: str, last: str) -> bool:
 
 
 def _differences(own: list[_Part], its: list[_Part]) -> list[tuple[str, int, int]]:
-    """The kinds and places of the parts that differ. With a month, they are read as a date."""
-    found = [(a.kind, a.place, b.place) for a, b in zip(own, its, strict=True) if a != b]
+    """The kinds and places of the parts that differ, as far as the names are spelled alike.
+
+    With a month, they are read as a date.
+    """
+    pairs = takewhile(lambda pair: pair[0].kind == pair[1].kind, zip(own, its, strict=False))
+    found = [(a.kind, a.place, b.place) for a, b in pairs if a != b]
     if any(part.kind == MONTH for part in own):
-        found.sort(key=lambda each: (MONTH, NUMBER, WEEKDAY).index(each[0]))
+        found.sort(key=lambda each: (MONTH, NUMBER, WEEKDAY, TIME).index(each[0]))
     return found
 
 
@@ -87,6 +91,8 @@ def _parts(night: str) -> list[_Part]:
             parts.append(_Part(NUMBER, hhmm % 1200 + 1200 * (half == "pm")))
         elif number:
             parts.append(_Part(NUMBER, int(number)))
+        elif word in TIMES:
+            parts.append(_Part(TIME, TIMES[word]))
         elif months := _places(word, MONTHS):
             parts.append(_Part(MONTH, *months))
         elif weekdays := _places(word, WEEKDAYS):
