@@ -212,6 +212,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [An earlier release's sums of fractions could not be compared](bug-old-sums-in-another-order.md)
 - [One file could be added twice to a day](bug-one-file-added-twice-to-a-day.md)
 - [A correction that was refused at its commit held its label](bug-refused-correction-held-its-label.md)
+- [A correction that had been taken was refused in its replay](bug-replayed-correction-came-too-late.md)
+- [A retried stream in a nested list loaded only its rest](bug-stream-in-a-nested-list.md)
 
 </details>
 

@@ -71,3 +71,21 @@ def test_a_history_with_an_emptied_day_can_change_its_op_and_then_keeps_that(sit
         assert correct([("ann", "b", 1, TODAY)], op="replace").op == "replace"
     assert correct([("ann", "c", 1, TODAY)]).op == "replace"
     site.check([("ann", "c", 1)])
+
+
+def test_compaction_during_a_recovery_refuses_no_correction_that_was_taken(site):
+    def add(hour, item, **options):
+        site.load([("ann", item, 1)], op="add", load_id=f"h{hour}", day=TODAY, **options)
+
+    site.declare(TODAY)
+    for hour in range(11):
+        add(hour, "a")
+    site.call(site.service.set_replaying(True))
+    site.erase_now("bo"), site.erase_now("cy")
+    add(1, "b", correct=True, replay=True)
+    site.check(rows := [("ann", "a", 10), ("ann", "b", 1)])
+    site.call(site.service.set_replaying(False))
+    site.erase_now("di")
+    with pytest.raises(Conflict, match="cannot be corrected"):
+        add(2, "b", correct=True)
+    site.check(rows)

@@ -141,7 +141,8 @@ def test_a_stream_that_is_retried_without_an_id_is_refused(site, dating):
     site.check([("ann", "new", 1)])
 
 
-def test_the_rest_of_a_stream_that_broke_off_does_not_pass_for_all(site):
+@pytest.mark.parametrize("nested", [False, True])
+def test_the_rest_of_a_stream_that_broke_off_does_not_pass_for_all(site, nested):
     def part(number):
         if number == 1:
             raise ConnectionError
@@ -149,6 +150,7 @@ def test_the_rest_of_a_stream_that_broke_off_does_not_pass_for_all(site):
 
     site.declare()
     stream = pa.RecordBatchReader.from_batches(table(LINES).schema, map(part, range(3)))
+    stream = [[stream]] if nested else stream
     with pytest.raises(BadInput, match="cannot be read"):
         ingest_any(site.connection, "d", stream)
     with pytest.raises(BadInput, match="read before"):

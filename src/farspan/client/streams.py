@@ -9,6 +9,7 @@ import pyarrow as pa
 from farspan.client.rows import RowsClient
 from farspan.errors import BadInput
 from farspan.inputs.entries import Source
+from farspan.inputs.sources import flattened
 from farspan.rows.api import Dataset
 
 KEPT_STREAMS = 100  # a dataset
@@ -21,7 +22,7 @@ _unsaved: dict[tuple[str, str], list[pa.RecordBatchReader]] = {}
 @contextmanager
 def watching(dataset: Dataset, data: Any) -> Iterator[None]:
     """Around a load. If it fails, the rest of its streams will not pass for all of them."""
-    given, key = data if isinstance(data, list | tuple) else [data], (dataset.name, dataset.id)
+    given, key = list(flattened(data)), (dataset.name, dataset.id)
     streams = [each for each in given if isinstance(each, pa.RecordBatchReader)]
     if any(each in _unsaved.get(key, ()) for each in streams):
         raise _spent("this stream was given to a load that failed, and")

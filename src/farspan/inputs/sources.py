@@ -83,7 +83,7 @@ def open_sources(
     A `full` load drops the rows that it lacks. With `users_only`, the items may be made up.
     """
     options = UsersOnly(**msgspec.structs.asdict(options)) if users_only else options
-    parts = list(_flattened(data))
+    parts = list(flattened(data))
     walker = Walker((shown(part) for part in parts if isinstance(part, str | os.PathLike)), full)
     shared: Shared = {"decimal_marks": {}, "table_versions": {}, "doubts": set()}
     sources = [source for part in parts for source in _open(part, options, walker, shared)]
@@ -139,10 +139,10 @@ def _is_sorted(first: str, second: str) -> bool:
     return first < second or a < b
 
 
-def _flattened(data: Any) -> Iterator[Any]:
+def flattened(data: Any) -> Iterator[Any]:
     if isinstance(data, list | tuple):
         for part in data:
-            yield from _flattened(part)
+            yield from flattened(part)
     else:
         yield data
 

@@ -267,6 +267,13 @@ class Ledger(FormerLedger, Struct, dict=True):
     dated: dict[int, tuple[int, int]] = {}  # by `as_of`'s ordinal: its first and last batch's stamp
     # The full loads that the last restore has stopped, each with its `since_us` for its replay.
     interrupted: list[tuple[Load, int]] = []
+    # The horizon before it moved in a recovery. Later additions stay apart, as replays may need.
+    summed_us: int | None = None
+
+    @property
+    def last_summed_us(self) -> int:
+        """No later addition is summed with other rows."""
+        return self.horizon_us if self.summed_us is None else self.summed_us
 
     @cached_property
     def _spans(self) -> SpanIndex:

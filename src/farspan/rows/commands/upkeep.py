@@ -21,11 +21,14 @@ class Forget(Change):
     erased_us: int
     barred_us: int = 0
     takes_over: bool = False  # only in the entries of earlier releases
+    spares_additions: bool = False  # if the site is recovering; see `Ledger.summed_us`
 
     def apply(self, state: State, entry: Entry) -> None:
         ledger = state.ledger(self.dataset)
         if self.takes_over:
             takeover.take_over(ledger)
+        spares = self.spares_additions and state.replaying
+        ledger.summed_us = ledger.last_summed_us if spares else None
         ledger.barred_us = max(ledger.barred_us, self.barred_us)
         ledger.erased_us = max(ledger.erased_us, self.erased_us)
         ledger.horizon_us = max(ledger.horizon_us, self.horizon_us, self.erased_us)

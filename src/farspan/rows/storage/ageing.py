@@ -98,7 +98,7 @@ class Ageing:
         ends_us += [each.from_us for each in ledger.retired]
         ends_us = [end_us for end_us in ends_us if ledger.horizon_us < end_us <= until_us]
         if erased_us == ledger.erased_us and not grown and not ends_us:
-            bars = barred_us > ledger.barred_us
-            return Forget(ledger.dataset.name, 0, erased_us, barred_us) if bars else None
+            bar = Forget(ledger.dataset.name, 0, erased_us, barred_us, spares_additions=True)
+            return bar if barred_us > ledger.barred_us else None
         horizon_us = max([0, *ends_us, *old])
-        return Forget(ledger.dataset.name, horizon_us, erased_us, barred_us)
+        return Forget(ledger.dataset.name, horizon_us, erased_us, barred_us, spares_additions=True)

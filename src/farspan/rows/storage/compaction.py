@@ -144,7 +144,8 @@ class Compactor:
             fences = [*state.fences(dataset.name), *_load_fences(ledger, day, apart)]
             if state.replaying:
                 fences += [us - 1 for load, us in ledger.interrupted if load.day == day]
-                # Any addition may turn out to outlast a full load that has yet to be replayed.
+            if state.replaying or ledger.summed_us is not None:
+                # A replay may yet correct any addition, or drop just the rows from before it.
                 receipts = ledger.receipts.values()
                 fences += {r.time_us - 1 for r in receipts if r.day == day and r.op == "add"}
             periods = retention.periods_in_use(state, ledger, day)

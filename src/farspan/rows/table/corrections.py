@@ -81,7 +81,7 @@ def retires_addition(ledger: Ledger, load: Load) -> bool:
     if not (load.day and before and before.rows and before.op == load.op == "add"):
         return False
     # A load without a checksum may be of an early release, with a stamp for each batch.
-    since_us = max(ledger.horizon_us + 1, ledger.writers_of(load.day).full_since_us)
+    since_us = max(ledger.last_summed_us + 1, ledger.writers_of(load.day).full_since_us)
     unfolded = before.checksum and before.time_us >= since_us
     return _shares_day(ledger, load) and bool(
         before.time_us in ledger.writers_of(load.day).apart

@@ -61,7 +61,7 @@ async def has_same_rows(store: Store, shards: Shards, receipt: Receipt, sent: Bu
 
 def _may_be_summed(ledger: Ledger, receipt: Receipt) -> bool:
     """Compaction gives a sum the stamp of its last addition."""
-    if receipt.op != "add" or receipt.time_us > ledger.horizon_us:
+    if receipt.op != "add" or receipt.time_us > ledger.last_summed_us:
         return False
     writers, newest = ledger.writers_of(receipt.day), ledger.newest
     alone = receipt.load and writers.is_only(receipt.load)
