@@ -1,11 +1,14 @@
 """A stream's pace is held near the link's speed, and only once the link has been overrun."""
 
+import asyncio
 import socket
 
 import pytest
+import uvloop
 
 from farspan.border import pacing
 from farspan.border.pacing import LOOK_S, UNLIMITED, Pace, Pacer, Reading
+from farspan.border.streams import Streams
 from farspan.transport.sockets import has_bbr
 
 SPEED, TRIP_S = 6e6, 0.25
@@ -104,3 +107,22 @@ def test_a_short_link_is_left_alone(sender, monkeypatch):
     monkeypatch.setattr(Pace, "limit", lambda _: 123_456)
     pacer.begin_burst()
     assert limit_of(sock) == UNLIMITED
+
+
+def test_a_stream_that_has_closed_raises_nothing(monkeypatch):
+    async def scenario():
+        near, far = socket.socketpair()
+        with far:
+            reader, writer = await asyncio.open_connection(sock=near)
+            with monkeypatch.context() as patch:
+                patch.setattr(pacing, "tune_for_distance", lambda _: True)
+                pacer = Pacer(writer.get_extra_info("socket"))
+            writer.close()
+            await writer.wait_closed()
+        pacer.begin_burst()
+        streams = Streams(lambda _: None, lambda: None)
+        streams.add(reader, writer)
+        assert not streams.narrow()
+        streams.close()
+
+    uvloop.run(scenario())

@@ -15,7 +15,7 @@ from collections import deque
 from time import monotonic
 from typing import NamedTuple
 
-from farspan.transport.sockets import tune_for_distance
+from farspan.transport.sockets import CLOSED_ERRORS, tune_for_distance
 
 SO_MAX_PACING_RATE, TCP_CC_INFO = 47, 26  # Linux has them, and Python has no names for them
 UNLIMITED = 2**32 - 1
@@ -111,7 +111,7 @@ class Pacer:
 
     def _look(self, begins: bool) -> bool:
         """Returns whether there is a burst to follow."""
-        with contextlib.suppress(OSError, AttributeError, struct.error):  # it may be closed
+        with contextlib.suppress(*CLOSED_ERRORS, struct.error):
             return self._paced and self._adjust(read(self._socket), begins)
         return False
 

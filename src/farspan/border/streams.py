@@ -16,7 +16,7 @@ from farspan.border.frames import HEADER, NUMBERS
 from farspan.border.pacing import Pacer
 from farspan.concurrency import Tasks, Wakeup
 from farspan.errors import BadInput, Unavailable
-from farspan.transport.sockets import TCP_NOTSENT_LOWAT
+from farspan.transport.sockets import CLOSED_ERRORS, TCP_NOTSENT_LOWAT
 
 MAX_STREAMS = 16
 READ_BUFFER_BYTES = 2**20
@@ -60,7 +60,7 @@ class Streams:
         self._writers.append(writer)
         unsent_bytes = max(UNSENT_BYTES // len(self), LEAST_UNSENT_BYTES)
         for each in self._writers:
-            with contextlib.suppress(OSError, AttributeError):  # it may be closed already
+            with contextlib.suppress(*CLOSED_ERRORS):
                 each.transport.set_write_buffer_limits(high=unsent_bytes)
                 sock = each.get_extra_info("socket")
                 sock.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, unsent_bytes)
@@ -144,7 +144,7 @@ class Streams:
 
 
 def _tcp_counts(writer: asyncio.StreamWriter) -> tuple[int, ...]:
-    with contextlib.suppress(OSError, AttributeError, struct.error):  # it may be closed
+    with contextlib.suppress(*CLOSED_ERRORS, struct.error):
         sock = writer.get_extra_info("socket")
         return _TCP_INFO.unpack(
             sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)

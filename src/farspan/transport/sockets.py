@@ -17,6 +17,8 @@ BULK_GREETING = b"FSPNblk1"
 GREETING_BYTES = 8
 
 CONNECT_TIMEOUT_S = 5.0
+# Of a closed stream. uvloop raises the middle two, and asyncio may give None for its socket.
+CLOSED_ERRORS = OSError, ValueError, RuntimeError, AttributeError
 DEAD_PEER_S = 20
 DEAD_NODE_S = 7  # within a site. Its kernel answers for a node that is merely busy or paused.
 BACKLOG = 1024
@@ -45,7 +47,7 @@ def tune_for_distance(sock: socket.socket) -> bool:
 
     Returns whether the host allows it.
     """
-    with suppress(OSError, AttributeError):
+    with suppress(*CLOSED_ERRORS):
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
         return True
     return False
