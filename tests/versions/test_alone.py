@@ -8,7 +8,7 @@ import pytest
 from farspan.client.items import SiteCatalogue
 from farspan.client.rows import RowsClient
 from farspan.client.versions import VersionsClient
-from farspan.errors import NotReady, Unavailable
+from farspan.errors import NotFound, NotReady, Unavailable
 from farspan.rows.service import RowService
 from farspan.versions import reads
 from farspan.versions.api import RENEWAL_HEADER
@@ -43,6 +43,36 @@ def test_an_old_version_opens_without_keepers_but_its_lease_is_not_called_renewe
                 await to_thread(connection.request, "GET", path, headers=headers)
 
     run(scenario, keep_versions=1)
+
+
+async def delete_unheard(site):
+    """Returns a node that is cut off, and so still has version 1."""
+    await publish(list(site.services.values()), 1)
+    leader = await site.leader()
+    node = next(node for node in site.nodes if node != leader)
+    await site.hosts[node].log.sync()
+    site.hosts[node].log._replica._network._deliver = lambda messages: None
+    await eventually(lambda: site.hosts[node].log.leader is None)
+    await site.services[leader].drop_before("m", 2)
+    return node
+
+
+@pytest.mark.parametrize("wait_s", [0, 0.1])
+def test_a_reader_that_first_asks_a_cut_off_node_gets_no_deleted_version(
+    run,  # noqa: F811
+    monkeypatch,
+    wait_s,
+):
+    monkeypatch.setattr("farspan.client.versions._CONFIRM_S", 60, raising=False)
+
+    async def scenario(cluster, site, client):
+        first = site.hosts[await delete_unheard(site)].config.address
+        with site.connect("reader") as connection:
+            connection._in_order = lambda _: sorted(connection.addresses, key=first.__ne__)
+            with pytest.raises(NotFound):
+                await to_thread(VersionsClient(connection).open, "m", 1, wait_s=wait_s)
+
+    run(scenario)
 
 
 def test_an_unknown_item_is_found_unknown_without_keepers(tmp_path):

@@ -7,6 +7,7 @@ import weakref
 from collections import deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -29,6 +30,7 @@ from farspan.versions.block import Records, Stored, digest_of, encode, intact, p
 
 CACHE_BYTES = 2**30
 _POLL_S = 5.0
+_CONFIRM_S = 2.0  # if no node reaches the keepers within this time, any node's word will do
 _BLOCKS_IN_FLIGHT = 4
 _WHOLE_BLOCK_SHARE = 0.125  # of a block's items; from here on, fetching all of it is faster
 _MIN_RENEWAL_S = 0.1
@@ -55,14 +57,19 @@ class VersionsClient:
         poll_s = 0.0
         while True:
             wish = {"after": after, "max_age_s": max_age_s, "wait_s": f"{poll_s:.3f}"}
-            timeout_s = self._connection.timeout_s + poll_s
+            ask = partial(self._ask_to_open, path, query=wish, hedge=not poll_s)
             try:
-                return self._connection.call(
-                    "GET", path, Opened, query=wish, timeout_s=timeout_s, hedge=not poll_s
-                )
+                if version is not None:  # a node that is cut off may not know of a deletion
+                    with contextlib.suppress(Unavailable):
+                        confirmed = {RENEWAL_HEADER: "1"}
+                        return ask(headers=confirmed, timeout_s=_CONFIRM_S + poll_s, retry_s=0)
+                return ask(timeout_s=self._connection.timeout_s + poll_s)
             except (NotReady, Unavailable):
                 if (poll_s := min(_POLL_S, deadline_s - time.monotonic())) <= 0:
                     raise
+
+    def _ask_to_open(self, path: str, **options: Any) -> Opened:
+        return self._connection.call("GET", path, Opened, **options)
 
     def history(self, model: str) -> list[VersionSummary]:
         """The versions that the site keeps, oldest first."""
