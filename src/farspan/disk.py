@@ -98,11 +98,11 @@ class Reserve:
         whole = lacking_bytes <= 0 or free_bytes >= lacking_bytes + least_bytes
         return whole and least_bytes <= max(held_bytes, free_bytes // 2)
 
-    def release_if_full(self) -> None:
-        """Give the space up, if there is more of it than the disk has free."""
+    def release_if_full(self, kept_bytes: int = 0) -> None:
+        """Give up all of the space but `kept_bytes`, if that is more than the disk has free."""
         with self._lock:
-            if self.free_bytes() < self._held_bytes():
-                os.truncate(self._path, 0)
+            if self.free_bytes() < self._held_bytes() - kept_bytes:
+                os.truncate(self._path, kept_bytes)
                 _released.add(self._folder)
 
     def _held_bytes(self) -> int:

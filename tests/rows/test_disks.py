@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from farspan import failpoints
-from farspan.disk import reserve_of
+from farspan.disk import LEAST_RESERVE_BYTES, reserve_of
 from farspan.errors import Unavailable
 from farspan.failpoints import Faults
 from farspan.rows.batch import Batch
@@ -18,6 +18,7 @@ from farspan.rows.storage.repair import Repairer
 from farspan.rows.storage.reserve import Reserves
 from farspan.rows.storage.store import Whole
 from farspan.rows.writing.intake import Kept
+from farspan.sitelog.core import Core
 from tests.rows.support import (
     destroy,
     expected_rows,
@@ -150,6 +151,30 @@ def test_a_site_that_restarts_on_full_disks_takes_an_erasure(at_a_site):
         with pytest.raises(Unavailable, match="No space left"):
             await rows.put("d", "more", one("u"))
         await rows.put("d", "erasure", Batch.erasing(["user-1"]))
+
+
+@pytest.mark.parametrize("stuck", [False, True])
+def test_routine_writes_leave_half_of_the_reserve_to_an_erasure(at_a_site, monkeypatch, stuck):
+    monkeypatch.setattr(Reserves, "fit_to", lambda *_: None)
+    monkeypatch.setattr("farspan.rows.storage.reserve.STUCK_S", 0 if stuck else 3600)
+
+    @at_a_site
+    async def story(site, rows):
+        def held_bytes():
+            return {reserve_of(site.data_dir(node))._held_bytes() for node in site.nodes}
+
+        await load(rows, 1, op="replace")
+        await eventually(lambda: held_bytes() == {LEAST_RESERVE_BYTES})
+        await site.settled()
+        monkeypatch.setattr(Core, "patience_s", 3600)  # so that a busy machine keeps its leader
+        failpoints.arm(Faults(levels={"disk.full": 1}))
+        if not stuck:
+            await rows.store.reserves.release_where_full(routine=True)
+        await rows.seal("d", "routine")
+        await eventually(lambda: LEAST_RESERVE_BYTES not in held_bytes())
+        assert held_bytes() == {LEAST_RESERVE_BYTES // 2}
+        await rows.put("d", "erasure", Batch.erasing(["user-1"]))
+        await eventually(lambda: held_bytes() == {0})
 
 
 @pytest.mark.parametrize("epoch", [0, 700], ids=["old disk", "lost past"])

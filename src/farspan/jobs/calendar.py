@@ -201,7 +201,7 @@ class Calendar:
     async def _tell(self, _peer: str, _request: None) -> SiteTime:
         site = self._site
         if site.host.log.trouble():  # on full disks, the log could not pay for the answer
-            await site.rows.store.reserves.release_where_full()
+            await site.rows.store.reserves.release_where_full(routine=True)
         await site.host.clock.refresh()
         now = await self._now()
         carried = await self._site.carried.read(now.least_us)

@@ -19,6 +19,7 @@ RELEASE: Method[None, bool | None] = Method(
     "rows.release_reserve", None, bool | None
 )  # 0.4.0 answers
 """Answers whether the disk is full. A node of an earlier release does not say."""
+LEND: Method[None, bool | None] = Method("rows.lend_reserve", None, bool | None)
 
 
 class Reserves:
@@ -28,6 +29,7 @@ class Reserves:
         self._host = host
         self._own = reserve_of(host.config.data_dir)
         host.rpc.serve(RELEASE, lambda _: host.io(self._own.release_if_full))
+        host.rpc.serve(LEND, lambda _: host.io(self._own.release_if_full, self._kept_bytes()))
         host.keep_running("rows.reserve", self._release_while_stuck)
 
     def fit_to(self, stored_bytes: int, largest_file_bytes: int) -> None:
@@ -53,13 +55,16 @@ class Reserves:
             self.keep()  # as the next write would
         return self._own.free_bytes()
 
-    async def release_where_full(self) -> None:
-        """The site log needs room too, and without it nobody knows which nodes are live."""
+    async def release_where_full(self, routine: bool = False) -> None:
+        """The site log needs room too, and without it nobody knows which nodes are live.
+
+        A `routine` write frees nothing, and gets only a part.
+        """
         host = self._host
 
         async def ask(node: str) -> None:
             with suppress(Unavailable):
-                await host.rpc.call(node, RELEASE, None, TIMEOUT_S)
+                await host.rpc.call(node, LEND if routine else RELEASE, None, TIMEOUT_S)
 
         asked = {node: host.spawn(ask(node)) for node in host.log.members()}
         for node in [node for node in host.log.live() if node in asked]:
@@ -73,4 +78,12 @@ class Reserves:
             if log.caught_up and not log.trouble():
                 well_s = time.monotonic()
             elif time.monotonic() > well_s + (STUCK_S if log.caught_up else STARTING_S):
-                await self._host.io(self._own.release_if_full)
+                await self._host.io(self._own.release_if_full, self._kept_bytes())
+
+    def _kept_bytes(self) -> int:
+        """Routine entries would use up any room, so half waits for a request that frees some.
+
+        A node without a leader may never hear of one.
+        """
+        log = self._host.log
+        return self._own.wanted_bytes // 2 if log.caught_up and log.leader else 0
