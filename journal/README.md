@@ -331,6 +331,10 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [What the default privacy limit cannot hide](what-the-default-cannot-hide.md)
 - [A stopped node counted as live again](bug-dead-node-came-back-as-live.md)
 - [Rows that were loaded again under a later day got their budget back](bug-reloaded-rows-got-their-budget-back.md)
+- [A reader could open a deleted model at a node that was cut off](bug-deleted-model-at-a-cut-off-node.md)
+- [Pacing a closed stream logged an internal error](bug-pacing-a-closed-stream.md)
+- [Routine writes could use up a full site's whole reserve](bug-routine-writes-used-up-the-reserve.md)
+- [A node with a slow disk or network was never called slow](bug-slow-disks-and-networks.md)
 
 </details>
 

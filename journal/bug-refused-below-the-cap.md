@@ -16,4 +16,7 @@
 **Left.** Bytes that were paid for and on their way when a connection died count as sent. Nobody knows how many of them crossed, and the cap must hold if all did.
 With the twelve crashes, refusals now come at 86 to 90% on the links, of which the reserve explains 4%. Under a higher cap, that job put 100% of the lower one on the links, so it did not fit.
 
+No later gateway can give those bytes back. A payment must be logged before its bytes leave. Take one gateway that dies just before it writes them, and another that dies just after, while the link loses them at its far end. Every disk at both sites is the same, and in the second case the link has carried them.
+Asking the other site what it received therefore proves nothing. Paying for each frame would shrink the amount, from about 2 MiB for each link, but would put a sync of the site log before every frame.
+
 **Tests.** `tests/jobs/test_uneven_sites.py`, `tests/border/test_leases.py` and `test_sites_can_use_nearly_all_of_the_cap_and_never_more`. `tests/known/test_sites.py` shows what is left.

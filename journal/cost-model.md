@@ -39,6 +39,9 @@ As before, weights are fitted in logarithms and pulled towards priors. These are
 **The goal is missed for about one job in four,** with errors from -50% to +57%. The form of the model and the guesses of the rounds were chosen on these same runs, so even that is a little flattering.
 As a check on other runs, it plans 94 s and 25 s for `night.py`'s default size on the Zen 3, where commit b313216 took 101 to 107 s and 30 s.
 
+A later attempt to close that gap failed. Of the 46 recorded jobs with a wall time, the present weights plan 35 within 25%, with errors from -63% to +50%. Fitting the weights again left those figures as they were.
+Even with each job's true rounds and bytes, which a plan cannot know, only 40 are within 25%. The two worst are open nights on equally popular items. `tests/known/test_jobs.py` shows the gap.
+
 ## What failed
 
 - **Free weights extrapolate badly.** The first fit made decoding an entry 3.7 times as dear as profiles show, and a product's term 0.29 times. Short jobs cannot tell them apart, but they are most of a large job.

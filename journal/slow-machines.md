@@ -35,5 +35,5 @@ That is the cost of doing without the node, and even a perfect share for it woul
 ## Limits
 
 - Three nodes with one at a fifth have 2.2 of their 3 shares of power. A job that only computes there takes 36% longer at best, and 50% without that node.
-- The trial is a matrix product, so it does not show a slow disk or network.
+- The trial is a matrix product, so it does not show a slow disk or network. Those [now have trials of their own](bug-slow-disks-and-networks.md).
 - The simulator slows a node by capping its share of a core. Where its peers get little more, it is not slow, so the tests make up steady timings.

@@ -1,16 +1,33 @@
-"""Open bugs of running jobs."""
+"""Open bugs of planning jobs, and of full disks."""
 
-import pytest
+from farspan import failpoints
+from tests.known.test_sites import known
+from tests.rows.support import load
+from tests.rows.test_disks import at_a_site  # noqa: F401
+from tests.rows.test_retention import noon  # noqa: F401
+from tests.support.site import eventually
+from tests.test_night_benchmark import BENCHMARKS
 
-from farspan.failpoints import Trap
-from farspan.node.status_api import SiteStatus
-from tests.engine.test_stragglers import SITE, sites, small_run, workers  # noqa: F401
+
+@known("a job's rounds follow its spectrum, which no plan knows")
+def test_the_plans_of_recorded_jobs_are_within_a_quarter_of_their_times(monkeypatch):
+    monkeypatch.syspath_prepend(BENCHMARKS)
+    from planner.fit import case_of, jobs_of
+    from planner.runs import read_runs
+
+    for run in read_runs():
+        for case, job in jobs_of(run):
+            if job.wall_s:
+                assert 0.75 <= case_of(run.shape, case.expected.warm).seconds() / job.wall_s <= 1.25
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node's trial only computes")
-def test_a_node_with_a_slow_disk_is_named(sites):  # noqa: F811
-    node = workers(sites)[0]
-    sites.arm(SITE, node, {"disk.before_write": Trap("sleep", times=None, sleep_s=0.5)})
-    small_run(sites)
-    status = sites.connect(SITE).call("GET", "/v1/status", SiteStatus)
-    assert any(f"node {node} is slow: its disk" in each.cause for each in status.problems)
+@known("a node without a leader gives up all of its reserve")
+def test_a_site_that_restarts_on_full_disks_keeps_room_for_an_erasure(at_a_site):  # noqa: F811
+    @at_a_site
+    async def story(site, rows):
+        reserves = [site.data_dir(node) / "reserve" for node in site.nodes]
+        await load(rows, 1, op="replace")
+        await eventually(lambda: all(each.exists() and each.stat().st_size for each in reserves))
+        failpoints.arm(failpoints.Faults(levels={"disk.full": 1}))
+        await site.restart(*site.nodes)
+        assert all(each.stat().st_size for each in reserves)

@@ -19,8 +19,9 @@ import numpy as np
 from farspan.concurrency import both, together
 from farspan.errors import Unavailable
 from farspan.runtime.calls import BEHIND, PACE, STALLED
+from farspan.runtime.devices import TRIALS, Devices
 from farspan.runtime.stalls import TICK_S, Stalls
-from farspan.sitelog.api import Slowness
+from farspan.sitelog.api import Device, Slowness
 from farspan.sitelog.host import Host
 from farspan.transport.api import Method
 
@@ -40,6 +41,8 @@ _FIRST_HOLD_S = 10.0  # for which a node stays slow at least. It doubles with ea
 _LONGEST_HOLD_S = 640.0
 _RELAPSE_S = 3600.0  # a node that was sound for longer starts afresh
 _RETRIAL_S = 60.0  # of a node whose logged speed stays low
+_DEVICES_EVERY_S = 30.0
+_SLOW_DEVICE, _SOUND_DEVICE = 1 / 8, 1 / 4  # their times vary far more than those of processors
 
 logger = logging.getLogger(__name__)
 
@@ -51,6 +54,7 @@ class PaceWatch:
         self._host = host
         self._replay_s = replay_s
         self.stalls = Stalls()
+        self._devices = Devices(host, self._some_peers, self._ask_peers)
         self._behind = False  # as the leader of a job has found
         self._tried_speed = math.inf  # that this node had logged when it was last tried
         self._rest_s = _FIRST_REST_S
@@ -62,10 +66,39 @@ class PaceWatch:
 
     async def run(self) -> None:
         with self.stalls.watched():
-            while True:
-                await asyncio.sleep(_LOOK_S)
-                await asyncio.sleep(TICK_S)  # so that a stall which has just ended is noted
-                await self.look()
+            await both(self._watch_processors(), self._watch_devices())
+
+    async def _watch_processors(self) -> None:
+        while True:
+            await asyncio.sleep(_LOOK_S)
+            await asyncio.sleep(TICK_S)  # so that a stall which has just ended is noted
+            await self.look()
+
+    async def _watch_devices(self) -> None:
+        while True:
+            await asyncio.sleep(_DEVICES_EVERY_S * random.uniform(1, 1.5))  # so nodes take turns
+            for device in TRIALS:
+                await self.look_at(device)
+
+    async def look_at(self, device: Device) -> None:
+        """Bring the verdict on a device up to date, unless the node is slow for another reason."""
+        known = self._host.log.info.slow
+        if known and (known.device != device or time.monotonic() < self._slow_s + self._hold_s):
+            return
+        over_s = min(max(self._replay_s(), _TRIALS * _FIRST_REST_S), _LONGEST_EVIDENCE_S)
+        paces: list[float] = []
+        for trial in range(_TRIALS):
+            await asyncio.sleep(bool(trial) * over_s / (_TRIALS - 1))
+            pace = await self._devices.pace(device)
+            if pace is None or not (pace > _SOUND_DEVICE if known else pace < _SLOW_DEVICE):
+                return
+            paces.append(pace)
+        if self._host.log.info.slow != known:
+            return
+        if known:
+            self._declare_sound()
+        else:
+            self._declare_slow(Slowness(median_low(paces), device=device))
 
     async def look(self) -> None:
         """Bring the verdict up to date."""
@@ -74,7 +107,7 @@ class PaceWatch:
             self._declare_slow(Slowness(self.stalls.running_share(), stalls=True))
         elif now_s >= max(self._tried_s + self._rest_s, self._slow_s + self._hold_s):
             overdue = now_s >= self._tried_s + _RETRIAL_S
-            if slow and (overdue or not self._seems_slow(_SOUND_PACE)):
+            if slow and not slow.device and (overdue or not self._seems_slow(_SOUND_PACE)):
                 await self._try_for_recovery()
             elif not slow and (self._behind or self._seems_slower(overdue)):
                 await self._try_for_slowness()
@@ -104,9 +137,12 @@ class PaceWatch:
 
     async def _try_for_recovery(self) -> None:
         if await self._trials(lambda pace: pace > _SOUND_PACE, 0.0) and not self.stalls.lost_s():
-            logger.info("this node keeps up with its peers again")
-            self._recovered_s, self._tried_speed = time.monotonic(), math.inf
-            self._host.log.declare_slow(None)
+            self._declare_sound()
+
+    def _declare_sound(self) -> None:
+        logger.info("this node keeps up with its peers again")
+        self._recovered_s, self._tried_speed = time.monotonic(), math.inf
+        self._host.log.declare_slow(None)
 
     def _declare_slow(self, slowness: Slowness) -> None:
         known, self._slow_s = self._host.log.info.slow, time.monotonic()
@@ -134,14 +170,17 @@ class PaceWatch:
     def _peers(self) -> Sequence[str]:
         return [node for node in self._host.log.live() if node != self._host.config.node]
 
+    def _some_peers(self) -> Sequence[str]:
+        peers = self._peers()
+        return random.sample(peers, min(_TRIED_PEERS, len(peers)))
+
     async def _ask_peers(self, method: Method[None, float]) -> list[float]:
         async def ask(node: str) -> list[float]:
             with contextlib.suppress(Unavailable):
                 return [await self._host.rpc.call(node, method, None, _PEER_TIMEOUT_S)]
             return []
 
-        peers = self._peers()
-        answers = await together(map(ask, random.sample(peers, min(_TRIED_PEERS, len(peers)))))
+        answers = await together(map(ask, self._some_peers()))
         return [figure for answer in answers for figure in answer]
 
     async def _own_rate(self) -> float:

@@ -1,10 +1,12 @@
 """What the site log tells others about the site's nodes."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
 from farspan.placement import MIN_COPIES
+
+Device = Literal["disk", "network"]
 
 
 class Member(Struct, frozen=True):
@@ -27,10 +29,13 @@ class Slowness(Struct, frozen=True):
 
     pace: float  # as a share of theirs
     stalls: bool = False  # it stands still again and again, so that any call to it may wait long
+    device: Device | None = None  # that is slow, if its processors are not
 
     def __str__(self) -> str:
         if self.stalls:
             return f"stalls for {1 - self.pace:.0%} of the time"
+        if self.device:
+            return f"has a {self.device} that runs at {self.pace:.1%} of its peers' pace"
         return f"runs at {self.pace:.0%} of its peers' pace"
 
 
