@@ -335,6 +335,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Pacing a closed stream logged an internal error](bug-pacing-a-closed-stream.md)
 - [Routine writes could use up a full site's whole reserve](bug-routine-writes-used-up-the-reserve.md)
 - [A node with a slow disk or network was never called slow](bug-slow-disks-and-networks.md)
+- [Two jobs around an erasure show the row's number of entries](bug-entries-show-an-erased-row-s-length.md)
+- [The total epsilon can pass 1,000 under the default limit](bug-total-epsilon-over-a-thousand.md)
 
 </details>
 
