@@ -7,7 +7,8 @@ import pytest
 
 from farspan.client.history import ingest_any
 from farspan.client.rows import RowsClient
-from farspan.errors import NotReady
+from farspan.errors import Forbidden, NotReady
+from farspan.jobs.overlap_memory import OverlapMemory
 from farspan.rows.batch import Batch
 from farspan.rows.commands.upkeep import Forget
 from tests.campaign.patience import insist
@@ -93,7 +94,7 @@ async def test_a_replay_in_the_order_of_the_commits_gives_the_same_rows(stage, f
         await asyncio.to_thread(loader.add, item)
     await loader.fold()
     for _ in range(2):
-        await asyncio.to_thread(loader.export)
+        await asyncio.to_thread(insist, "the replay", loader.export)
         assert await loader.rows() == rows
         if form == "unnamed":  # then the second run is another load
             rows.pop(hash_of("ann"), None)
@@ -117,5 +118,21 @@ async def test_a_full_load_drops_no_replayed_rows_before_another_site_has_answer
     with pytest.raises(NotReady, match="only the other sites know"):
         await asyncio.to_thread(loader.export)
     await stage.start("c")
+    await asyncio.to_thread(insist, "the replay", loader.export)
+    assert await loader.rows() == rows
+
+
+@on_stage()
+async def test_a_site_that_refuses_the_question_stops_no_replay(stage, monkeypatch):
+    async def refuse(peer, request):
+        raise Forbidden("not a member")
+
+    await (loader := Loader(stage, "named")).declare()
+    await asyncio.to_thread(loader.export, meanwhile=[1])
+    rows = await loader.rows()
+    monkeypatch.setattr(OverlapMemory, "_notes_of", staticmethod(refuse))
+    await stage.start("a")
+    await loader.lose_all_since_the_backup()
+    await asyncio.to_thread(loader.add, 1)
     await asyncio.to_thread(insist, "the replay", loader.export)
     assert await loader.rows() == rows

@@ -10,7 +10,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from farspan.concurrency import Backoff, together
-from farspan.errors import FarspanError, NotReady, Unavailable
+from farspan.errors import FarspanError, NotReady
 from farspan.jobs.erasure_memory import ErasureMemory
 from farspan.jobs.site import CALL_TIMEOUT_S, LONGEST_PAUSE_S, RETRY_S, SiteServices
 from farspan.rows.table.overlaps import HASH_BYTES, KEPT, Overlap
@@ -65,7 +65,7 @@ class OverlapMemory:
         site, known, answered = self._site, Recalled(), []
 
         async def ask(peer: str) -> None:
-            with suppress(Unavailable):
+            with suppress(FarspanError):  # the backup may list a site that is retired by now
                 if notes := await site.border.call(peer, RECALL, None, timeout_s=CALL_TIMEOUT_S):
                     known.secrets.update(await self._erasures.secrets_with(peer, CALL_TIMEOUT_S))
                     known.notes.update(notes)
