@@ -9,7 +9,8 @@ import mmap
 import platform
 from pathlib import Path
 
-_M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -3, -4, -8
+_LARGE_BYTES, _MOST_MAPPINGS = 2**20, 2**14
 
 _glibc = ctypes.CDLL(None) if platform.libc_ver()[0] == "glibc" else None
 
@@ -19,6 +20,13 @@ def keep_freed_memory() -> None:
     if _glibc:
         for option, value in ((_M_ARENA_MAX, 1), (_M_MMAP_MAX, 0), (_M_TRIM_THRESHOLD, -1)):
             _glibc.mallopt(option, value)
+
+
+def keep_large_arrays(keep: bool) -> None:
+    """Unless they are kept, they do not grow the heap, and go back to the kernel when freed."""
+    if _glibc:
+        _glibc.mallopt(_M_MMAP_THRESHOLD, _LARGE_BYTES)
+        _glibc.mallopt(_M_MMAP_MAX, 0 if keep else _MOST_MAPPINGS)
 
 
 def release_freed_memory() -> None:

@@ -2,7 +2,7 @@
 
 import pytest
 
-from farspan.algorithm import loop
+from farspan.algorithm import layout, loop
 from farspan.jobs.footprint import Size, footprint
 from farspan.runtime.memory import Room
 from farspan.sim.inprocess import fit
@@ -17,10 +17,9 @@ def need(k, budget_bytes, columns=8000):
 
 
 def test_a_plan_states_them_and_a_budget_that_cannot_hold_them_is_refused():
-    assert need(800, 4 * GIB).memory_bytes > 1.6 * GIB  # a node took 1,703 MiB
+    assert need(800, 4 * GIB).memory_bytes > 1.4 * GIB  # a node took 1,358 MiB
     assert not need(800, 4 * GIB).doubt
-    assert "may pass its `memory_bytes`" in need(800, GIB).doubt
-    short = need(800, GIB // 2)
+    short = need(800, GIB)
     assert "lower k" in short.lack
     assert not need(800, short.memory_bytes).doubt
 
@@ -28,6 +27,19 @@ def test_a_plan_states_them_and_a_budget_that_cannot_hold_them_is_refused():
 @pytest.mark.parametrize(("k", "budget_bytes", "columns"), [(200, 2**20, 8000), (1024, GIB, 1100)])
 def test_a_usual_k_or_a_narrow_dataset_is_not(k, budget_bytes, columns):
     assert need(k, budget_bytes, columns).fits
+
+
+def test_a_job_is_as_good_if_its_basis_restarts_every_round(monkeypatch):
+    """As that of a large k does."""
+    rows, settings = (
+        [tastes(2000, 1500, groups=80, seed=n) for n in (0, 1)],
+        SolverSettings(loss=1e-5),
+    )
+    deep = fit(rows, 40, settings).solution
+    monkeypatch.setattr(layout, "_DEEPEST_BASIS", 0)
+    shallow = fit(rows, 40, settings).solution
+    assert sum(shallow.explained_variance) == pytest.approx(sum(deep.explained_variance), rel=1e-5)
+    assert 3 < shallow.rounds <= 1.5 * deep.rounds
 
 
 def test_a_site_keeps_no_mix_of_an_earlier_round(monkeypatch):

@@ -64,11 +64,12 @@ def test_a_lack_is_named_and_its_cure_suffices():
     assert not of_share([server(short.disk_bytes)] * 3).doubt
 
 
-def test_memory_is_a_lack_only_beyond_the_machine_s():
+def test_memory_is_a_lack_beyond_the_machine_s_and_beyond_the_budget():
     counts = SHARE._replace(value_bytes=1)
     assert "of memory and has 1.1 GB" in of_share([server(TB, GIB)] * 64, counts).lack
     modest = of_share([server(TB)._replace(budget_bytes=GIB)] * 64, counts)
-    assert modest.fits and "memory_bytes" in modest.doubt
+    assert "of `memory_bytes` and has 1.1 GB" in modest.lack
+    assert of_share([server(TB)._replace(budget_bytes=modest.memory_bytes)] * 64, counts).fits
 
 
 def test_a_job_fits_if_it_does_without_the_fullest_node():

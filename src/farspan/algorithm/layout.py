@@ -19,6 +19,7 @@ _FEWEST_STRIPS, _FEW_COLUMNS = (8, 2), 2**13  # under that many columns, and fro
 _NARROWEST_BAND, _WIDEST_BAND, _USUAL_BANDS = 2**14, 2**16, 8
 _SMALL_JOB_VALUES = 2**23
 _EASY_EIGENPROBLEM, _MOST_BLOCKS = 1024, 8
+_DEEPEST_BASIS = 3200  # unless three blocks are more; it bounds the coordinator's memory
 _WIDEST_MERGE = 3072  # all sites' summaries side by side; their Gram matrix takes 75 MB
 
 
@@ -110,7 +111,7 @@ class Layout:
     @property
     def most_basis(self) -> int:
         """The columns that the basis may reach. A deeper one slows each round."""
-        return _MOST_BLOCKS * self.width
+        return min(_MOST_BLOCKS * self.width, max(3 * self.width, _DEEPEST_BASIS))
 
     @property
     def most_span(self) -> int:

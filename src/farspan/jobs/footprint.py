@@ -89,7 +89,8 @@ def _tightest(
     real = size.value_bytes == FLOAT_BYTES
     build_bytes = BUILD_BYTES_PER_ENTRY if real else _BUILD_BYTES_OF_COUNTS
     shards = shard_count(size.rows, int(size.entries / _LEAST_SHARE), job.columns)  # at most
-    least_memory_bytes = least_bytes(shape, build_bytes * least.entries // shards)
+    shard_bytes = build_bytes * least.entries // shards
+    least_memory_bytes = least_bytes(shape, shard_bytes)
     fixed_bytes = least_memory_bytes + shape.solver_bytes
     version_bytes = copies * _LOADING_BYTES * job.columns * job.k // len(rooms)
     message_bytes = MIN_COPIES * job.message_bytes // len(rooms)
@@ -102,7 +103,7 @@ def _tightest(
         memory_bytes = min(fixed_bytes + own_bytes, room.budget_bytes)
         return Footprint(
             memory_bytes=max(memory_bytes, fixed_bytes),
-            least_budget_bytes=least_budget_bytes(layout),
+            least_budget_bytes=least_budget_bytes(shape, shard_bytes, room.budget_bytes),
             least_memory_bytes=least_memory_bytes,
             budget_bytes=room.budget_bytes,
             machine_bytes=room.machine_bytes,

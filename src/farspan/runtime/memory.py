@@ -7,13 +7,16 @@ from farspan.algorithm.layout import Layout
 
 CODE_BYTES = 96 * 2**20  # of the libraries' mapped files
 _LIBRARY_BYTES = CODE_BYTES + 224 * 2**20  # with the interpreter's objects and the compiled kernels
+_IDLE_BYTES = 160 * 2**20  # of those, unless the node has had to compile kernels
+_LEAST_BUDGET_BYTES = 200 * 10**6  # a smaller one only says to keep nothing in memory
 _OPEN_COLUMN_BYTES = 32
 _PRIVATE_COLUMN_BYTES = 160
-_LEAST_USABLE_BYTES = 192 * 2**20  # or three quarters of the budget, even beside the libraries
+_LEAST_USABLE_BYTES = 32 * 2**20  # or three quarters of the budget, even beside the libraries
 _STRIP_TASK_ARRAYS = 3  # strip-sized arrays that a task holds, on average
 _TASKS_PER_THREAD = 2  # since half of them wait for other nodes
 _WORK_SHARES = 4  # tasks of two kinds at once, their transfers, and gaps in the heap
-_USUAL_BLOCKS, _FEWEST_BLOCKS = 5, 2  # of the basis: the start, and one for each round
+_PRIVATE_BLOCKS = 5  # a private job's matrices take as much as a basis of so many
+_SOLVER_MARGIN = 1.15
 _ROOM_SHARE = 1 / (_WORK_SHARES + 1)  # of the usable memory, at most, for one of those
 
 
@@ -37,27 +40,30 @@ class Shape(NamedTuple):
     def of(layout: Layout, private: bool = False) -> "Shape":
         strip_bytes = layout.strip_width * layout.width * (8 if layout.textbook else 4)
         column_bytes = _PRIVATE_COLUMN_BYTES if private else _OPEN_COLUMN_BYTES
-        return Shape(
-            layout.columns, strip_bytes, column_bytes, _solver_bytes(layout, _USUAL_BLOCKS)
-        )
+        return Shape(layout.columns, strip_bytes, column_bytes, _solver_bytes(layout, private))
 
 
-def _solver_bytes(layout: Layout, blocks: int) -> int:
-    """At the node that decides, which may be any.
+def _solver_bytes(layout: Layout, private: bool) -> int:
+    """At the node that decides, which may be any, once the basis is as deep as it gets.
 
     It has two Gram matrices of the basis, the span's mix, an eigenproblem with LAPACK's work, and
     mixes, sums and messages that each round adds.
     """
-    width = min(layout.width, layout.columns)
-    basis = min(blocks * width, layout.columns)
+    width, rounds = min(layout.width, layout.columns), layout.settings.rounds
+    basis = min(_PRIVATE_BLOCKS * width if private else layout.most_basis + width, layout.columns)
+    if rounds is not None and not private:
+        basis = min(basis, (rounds + 2) * width)
     span = min(basis, layout.most_span + width, layout.most_last_span)
-    return 8 * (2 * basis**2 + basis * span + 5 * span**2 + 12 * basis * width)
+    values = 2 * basis**2 + basis * span + 5 * span**2 + 12 * basis * width
+    return int(_SOLVER_MARGIN * 8 * values)
 
 
-def least_budget_bytes(layout: Layout) -> int:
-    """What even a job of one round needs. It is 0 if any node would find room for that."""
-    solver_bytes = _solver_bytes(layout, _FEWEST_BLOCKS)
-    return _LIBRARY_BYTES + solver_bytes if solver_bytes > _LEAST_USABLE_BYTES else 0
+def least_budget_bytes(job: Shape, shard_bytes: int, budget_bytes: int) -> int:
+    """With what cannot go to disk. It is 0 for a modest job if no node could keep the budget."""
+    own_bytes = least_bytes(job, shard_bytes) - _LIBRARY_BYTES + job.solver_bytes
+    if budget_bytes < _LEAST_BUDGET_BYTES and job.solver_bytes < _LIBRARY_BYTES:
+        return 0
+    return _IDLE_BYTES + own_bytes
 
 
 class Room(NamedTuple):
@@ -90,6 +96,11 @@ def _spare(budget_bytes: int, jobs: Sequence[Shape]) -> int:
         - _LIBRARY_BYTES
         - sum(job.column_bytes * job.columns + job.solver_bytes for job in jobs)
     )
+
+
+def has_room_for_gaps(budget_bytes: int, jobs: Sequence[Shape]) -> bool:
+    """Matrices that grow each round fit none of the heap's gaps, which can double their memory."""
+    return 2 * _spare(budget_bytes, jobs) > budget_bytes
 
 
 def divide(budget_bytes: int, threads: int, job: Shape) -> Memory:

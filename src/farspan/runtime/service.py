@@ -16,13 +16,20 @@ from farspan.concurrency import first_of
 from farspan.errors import FarspanError, NotFound, Refused, Unavailable
 from farspan.exposure.service import Budget
 from farspan.failpoints import failpoint
-from farspan.heap import release_above, release_freed_memory
+from farspan.heap import keep_large_arrays, release_above, release_freed_memory
 from farspan.kernels.device import Device
 from farspan.rows.service import RowService
 from farspan.runtime.attempts import Attempts, Result
 from farspan.runtime.calls import CALL, OPEN, Assignment, Call, Reply
 from farspan.runtime.lasting import JobTiles, TileCache
-from farspan.runtime.memory import CODE_BYTES, Shape, divide, divide_among, least_share
+from farspan.runtime.memory import (
+    CODE_BYTES,
+    Shape,
+    divide,
+    divide_among,
+    has_room_for_gaps,
+    least_share,
+)
 from farspan.runtime.order import Order, Progress
 from farspan.runtime.pace import PaceWatch
 from farspan.runtime.rooms import serve_room
@@ -220,6 +227,7 @@ class Engine:
             parts = divide_among(min(budgets), self._host.config.threads, shapes)
             for site, memory in zip(self._working, parts, strict=True):
                 site.resize(memory)
+            keep_large_arrays(has_room_for_gaps(min(budgets), shapes))
 
     async def _trim_heap(self) -> NoReturn:
         """Large arrays leave gaps that later ones may not fit, and those count as memory too."""
