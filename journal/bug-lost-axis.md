@@ -51,3 +51,22 @@ Applying that last rule wherever loadings change was tried, and shifted the scor
 **Test.** `tests/client/test_renewed_axes.py`.
 
 **Cost.** While items are being replaced, `kept_` hides a loss of up to a sixth at one step. Noise still adds up over renewals: on generated users, the means were off by up to 0.16 deviations after 40.
+
+## Components of noise were scaled up to real axes
+
+**Found by** `test_a_classifier_keeps_its_auc_for_a_month`, which passed in 0.7.0 and failed under `private` from 0.8.0 on.
+
+**Cause.** The alignment had not changed, and the versions were as good: the last held 90 to 91% of the best variance in both. But the rows have 11 real components, and k is 16. The other five are the noise of single items, and each solver draws others. Once 60% of the old items have left, such a component can overlap an old axis as much as its true successor does. Both were scaled up, and then shared the gain of 1. Without those five, the AUC was 0.828 to 0.832 under either solver.
+
+**Fix.** A component is scaled up to an axis in full only if it has half of that axis's variance, after allowing for a change in all variances. Below that, its share falls with the square. The plain projection is unchanged.
+
+| versions, each of another seed | AUC at first | after a month, before | now |
+| --- | --- | --- | --- |
+| of 0.7.0's solver | 0.839 | 0.825, 0.826 | 0.826, 0.827 |
+| of the present one | 0.839 | 0.814, 0.808 | 0.828, 0.826 |
+
+Capping the aligned scores' variances gained nothing. A rotation that weights the axes by their variances gave 0.828 to 0.836, but would hand lost axes over again.
+
+**Test.** That one, with its original limit of 0.02.
+
+**Cost.** A taste that loses most of its items and most of its variance at once gets smaller scores, which `kept_` shows.

@@ -59,14 +59,7 @@ class Month:
         assert ended.value.code == 0
 
 
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="some draws of noise cost over 0.02 of AUC"
-)
-
-
-@pytest.mark.parametrize(
-    ("policy", "followed"), [("open", 0.9), pytest.param("private", 0.85, marks=OPEN_BUG)]
-)
+@pytest.mark.parametrize(("policy", "followed"), [("open", 0.9), ("private", 0.85)])
 def test_a_classifier_keeps_its_auc_for_a_month(tmp_path, policy, followed):
     settings = {"threads": 1, "rehearsal_seed": 0, "keep_versions": 1, "version_lease_s": 1}
     with Federation(
@@ -102,11 +95,9 @@ def test_a_classifier_keeps_its_auc_for_a_month(tmp_path, policy, followed):
     print(f"AUC {at_first:.3f}, then {np.round(aucs, 3)}; unaligned {unaligned:.3f}")
     print(f"the first version has {stale:.3f}, and {then / best:.0%} of the best variance")
     print(f"the last has {tonight / best:.1%}, and reports a cost of {cost:.1%}")
-    assert min(aucs) > at_first - 0.03 and at_first > 0.8
+    assert min(aucs) > at_first - 0.02 and at_first > 0.8
     assert max(unaligned, stale) < at_first - 0.05
     assert tonight > max(followed, 0.9 - cost) * best and then < 0.5 * best
-    if min(aucs) <= at_first - 0.02:
-        pytest.fail(f"the AUC fell from {at_first:.3f} to {min(aucs):.3f}")
 
 
 def test_bad_nights_are_held_back_or_warned_of_and_a_rollback_crosses_a_cut(tmp_path, capsys):

@@ -22,6 +22,7 @@ from farspan.client.matrices import Rows
 from farspan.disk import write_durably
 from farspan.errors import BadInput, Conflict
 from farspan.parameters import Floats
+from farspan.scores.formulas import ZERO_VARIANCE
 from farspan.specs import Weighting
 
 if TYPE_CHECKING:
@@ -31,6 +32,7 @@ SAMPLE_ITEMS = 2**15
 LEAST_SHARE_IN_USE = 0.15  # of the axes' variance; below it, the rotation is mostly chance
 _LEAVING = 0.25, 0.75  # how far an item has gone: its mean counts fully, and then not at all
 _LEAST_EVIDENCE = 0.25  # a direction's share in use, over the mean share; twice this is full proof
+_LEAST_VARIANCE = 0.5  # of an axis's, in a component that may fully take its place
 _SPARE = 0.1  # at most, by which a direction is scaled up beyond the share that has left
 _REPLACING = 0.005, 0.02  # the share of the axes that is replaced: from mere noise to a sure sign
 _ARRIVED = 0.5  # an item that has risen by this share of its size is as good as new
@@ -116,7 +118,9 @@ class Aligned(FittedTransformer):
             )
         directions, scales = _directions(axes, basis, left, faded)
         overlap = new.components.T @ duals[known] @ directions
-        u, gains, vt = np.linalg.svd(overlap * scales, full_matrices=False)
+        more = overlap * (scales - 1) @ directions.T @ axes.gram
+        more *= _may_stand_for(model.explained_variance_, axes.variance)
+        u, gains, vt = np.linalg.svd(overlap + more @ directions, full_matrices=False)
         self.rotation_: Doubles = u * gains.clip(max=1) @ vt @ directions.T @ axes.gram
         """(the model's k, k): the scores are `model.transform(rows) @ rotation_ + offset_`."""
         before = axes.mean[known]
@@ -213,6 +217,17 @@ def _decline(old: Floats | Doubles, new: Floats | Doubles) -> Doubles:
     ratio = np.divide(new, old, (new != 0).astype(np.float64), where=old != 0)
     decline: Doubles = 1 - np.abs(ratio).clip(max=1)
     return decline
+
+
+def _may_stand_for(new: Doubles, old: Doubles) -> Doubles:
+    """(new, old): how far a component may be scaled up to an axis, given their variances.
+
+    Once most of an axis's items have left, the noise of one that stays may overlap it as much as
+    its true successor does. That has far less variance.
+    """
+    ratios = new[:, None] / old.clip(min=ZERO_VARIANCE * (old.max() or 1))
+    usual = np.median(ratios.diagonal()) or 1
+    return np.asarray(np.square((ratios / usual / _LEAST_VARIANCE).clip(max=1)))
 
 
 def _orthonormal(gram: Doubles) -> Doubles:
