@@ -249,6 +249,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [An emptied part dropped its users, and an export that was written twice was summed](bug-files-that-may-lack-lines.md)
 - [A cut Delta commit, an erasure by order, and wide digits](bug-cut-commits-and-wide-digits.md)
 - [A missing part dropped its users, and padded ids escaped an erasure](bug-missing-parts-and-padded-ids.md)
+- [Huge scores miss their 1e-4 of a deviation](bug-digits-of-huge-scores.md)
+- [Random bots ranked first, but stayed under the bar](bug-random-bots-under-the-bar.md)
 
 </details>
 

@@ -32,3 +32,7 @@ The row bound is no such field, since readers do not apply it.
 The real clients of 0.4.0 and 0.5.0 ran against two sites of today's nodes, under both policies. Both could transform, recommend, score for fraud, pickle, save and load a model.
 Both could run `status`, `job list`, `job why`, `job submit --wait`, `version list`, `version show` and `version report`.
 The client of 0.4.0 still refuses a model that states its `row_bound`, and a list of models that has one. Its error names the field.
+
+## Why that last case stays
+
+The refusal is in the released client's decoder, so a node could only hide the field from it. But the client of 0.4.0 sends no header that tells it from that of 0.5.0, or from a plain HTTP program, and those are promised the field. Hiding it from all of them would state a bounded model as unbounded. `tests/known/test_clients.py` shows the case.

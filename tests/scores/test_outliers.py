@@ -123,3 +123,16 @@ def test_a_crawler_of_items_that_are_newer_than_the_version_is_listed(sites):
     worst = sites.scores.outliers("fresh", above=-9)[0]
     assert worst.key == "crawler" and worst.anomaly > 3
     assert worst.reason.startswith("too many items: 5,000")
+
+
+def test_random_bots_are_listed_though_users_differ_in_how_far_they_follow_a_taste(sites):
+    rng, shape = np.random.default_rng(0), (6000, 40)
+    follows = rng.random(shape) < rng.uniform(0.4, 1, (shape[0], 1))
+    liked = 100 * rng.integers(20, size=(shape[0], 1)) + rng.integers(100, size=shape)
+    items = np.where(follows, liked, rng.integers(2000, size=shape)).ravel()
+    honest = sp.csr_array((np.ones(len(items)), (np.arange(shape[0]).repeat(shape[1]), items)))
+    sites.declare("loose", 2000)
+    sites.put("loose", *labelled(honest, {"random": bots_among(honest, 40)["random"]}))
+    sites.fit("loose-model", "loose", k=24)
+    kinds = [each.key.partition("-")[0] for each in sites.scores.outliers("loose-model")]
+    assert kinds.count("random") >= 36 and kinds.count("honest") <= 30

@@ -9,14 +9,16 @@ from typing import NamedTuple
 import numpy as np
 
 from farspan.parameters import Floats
-from farspan.scores.api import Norm
+from farspan.scores.api import OUTLIER_ANOMALY, Norm
 from farspan.scores.formulas import Doubles
 
+LEAST_SAMPLE = 96  # of a row's entries; fewer hide faint tastes
 NORM_ROWS = 4096  # the first in key-hash order, which is a random sample
 _LENGTH_GROUPS, _LEAST_GROUP_ROWS = 4, 100
 _MOST_DEVIATIONS = 1e6
 _QUARTILE, _DECILE = 0.6745, 1.2816  # the upper ones, in deviations of a normal distribution
 _LONGEST_TAIL = 1.25  # a spread by the decile over that by the quartile; beyond, it is of bots
+_RATIO_ALLOWANCE = 0.5
 _ITEM_STEP = 0.5  # a mean over n items has a spread of at least this over n
 
 
@@ -65,6 +67,8 @@ def anomalies(signals: Doubles, norms: tuple[Norm, ...]) -> Floats:
 def reasons(signals: Doubles, norms: tuple[Norm, ...]) -> list[str]:
     """Each row's worst signal in words, without its key or items."""
     deviations, medians = _deviations(signals, norms)
+    plain = _deviations(signals, norms, plain=True)[0]
+    deviations = np.where(plain.max(axis=1, keepdims=True) >= OUTLIER_ANOMALY, plain, deviations)
     worst = np.arange(len(signals)), deviations.argmax(axis=1)
     return [
         SIGNALS[column].reason.format(
@@ -85,12 +89,29 @@ def _median_and_spread(values: Doubles) -> tuple[float, float]:
     return median, min((decile - median) / _DECILE, most or np.inf)
 
 
-def _deviations(signals: Doubles, norms: tuple[Norm, ...]) -> tuple[Doubles, Doubles]:
+def _deviations(
+    signals: Doubles, norms: tuple[Norm, ...], plain: bool = False
+) -> tuple[Doubles, Doubles]:
     """How far each signal is above its median, and those medians."""
     signals, lengths = signals[:, :LENGTH], signals[:, LENGTH]
     medians = np.column_stack([np.interp(lengths, n.log_lengths, n.medians) for n in norms])
     spreads = np.column_stack([np.interp(lengths, n.log_lengths, n.spreads) for n in norms])
     means = np.array([signal.by_length for signal in SIGNALS])
     spreads = np.maximum(spreads, _ITEM_STEP * np.outer(np.exp(-lengths), means))
-    deviations = (signals - medians) / spreads - [signal.allowance for signal in SIGNALS]
+    deviations = (signals - medians) / spreads
+    if not plain:
+        in_ratios = _in_ratios(signals[:, FRAUD], medians[:, FRAUD], spreads[:, FRAUD], lengths)
+        deviations[:, FRAUD] = np.maximum(deviations[:, FRAUD], in_ratios - _RATIO_ALLOWANCE)
+    deviations -= [signal.allowance for signal in SIGNALS]
     return np.nan_to_num(deviations, nan=-_MOST_DEVIATIONS, posinf=_MOST_DEVIATIONS), medians
+
+
+def _in_ratios(fraud: Doubles, median: Doubles, spread: Doubles, lengths: Doubles) -> Doubles:
+    """Deviations of the logarithm of the items' correlation, as far as that is above chance.
+
+    Random items have none. Where tastes are faint, that is few plain deviations below the usual.
+    """
+    chance = _ITEM_STEP / np.exp(lengths).clip(max=LEAST_SAMPLE)
+    scores = np.array([fraud.clip(max=1), median, median + _DECILE * spread])
+    own, usual, decile = np.arcsinh((scores - 1) / chance)
+    return np.asarray(_DECILE * (own - usual) / (decile - usual))

@@ -13,7 +13,6 @@ from farspan.scores.items import Items
 from farspan.scores.product import Product
 
 _ERROR = 5e-5  # of the least deviation; rounding the scores to float32 may add as much
-_LEAST_SAMPLE = 96  # of a row's entries; fewer hide faint tastes: journal/anomaly-score.md
 _SAMPLE_STEP = 64  # a longer row gives one entry in so many
 
 
@@ -43,7 +42,7 @@ class Csr(NamedTuple):
     def sample(self) -> "Csr":
         """Some evenly spaced entries of each row, with only their values' signs."""
         lengths = np.diff(self.indptr)
-        counts = np.minimum(lengths, np.maximum(_LEAST_SAMPLE, lengths // _SAMPLE_STEP))
+        counts = np.minimum(lengths, np.maximum(anomaly.LEAST_SAMPLE, lengths // _SAMPLE_STEP))
         indptr = offsets_of(counts)
         steps = np.arange(indptr[-1], dtype=np.float64) - np.repeat(indptr[:-1], counts)
         steps *= np.repeat(lengths / np.maximum(counts, 1), counts)
