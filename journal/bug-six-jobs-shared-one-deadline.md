@@ -8,10 +8,14 @@
 
 The same failure had shown twice on a very busy machine. It was put down to the load, and nobody measured how little room was left without it.
 
-**Fix.** Each fault starts the clock, as the later ones always did. The shared deadline also caught any stall of over about 20 s in those jobs. A new test keeps that: no 20 s may pass there without a submission, the end of a fault or a new message.
+**Fix.** Each fault starts the clock, as the later ones always did. The shared deadline also caught any stall of over about 20 s in those jobs. The validator of healing keeps that: no 20 s may pass there without a submission, the end of a fault or a new message.
 
-The end of the campaign had the same flaw. Up to 11 jobs, most of them begun after the last fault, shared 120 s, and used 55 and 92 s in two runs. Each now has that time from the end of the one before. The sites must still have mended 120 s after the faults, and no silence there may last 40 s. The old deadline caught one of 28 to 65 s.
+The end of the campaign had the same flaw. Up to 11 jobs, most of them begun after the last fault, shared 120 s, and used 55 and 92 s in two runs. Each now has that time from the end of the one before. The sites must still have mended 120 s after the faults, and silences of over 20 s may add up to 40 s there. The old deadline caught one of 28 to 65 s.
 
-**Cost.** Jobs that get evenly slower no longer fail this test until one takes 120 s.
+In eight runs on a busy machine, the longest silence was 9 s in the first part and 5 s in the last.
 
-**Tests.** `test_no_job_stalls_before_the_first_crash` and `test_no_job_stalls_after_the_random_faults` in `tests/campaign`, under both policies.
+**Review.** An independent, model-run review accepted the first change. It found the second less strict: the old limit on the whole ending was meant, and had not failed. On its advice the check became a validator, covers the final reads, and sums the stalls.
+
+**Cost.** Jobs that get evenly slower, or often hang for under 20 s, fail the campaign only once 120 s pass without any of them ending.
+
+**Tests.** `heals` in `tests/campaign/validators.py`. A falsified record in `test_campaign.py` shows that it catches a silence of 21 s.

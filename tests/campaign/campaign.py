@@ -18,6 +18,7 @@ from tests.campaign.faults import Saboteur, fail_points
 from tests.campaign.patience import HEAL_S
 from tests.campaign.power import PowerlessFederation
 from tests.campaign.record import (
+    Calm,
     Change,
     Disk,
     Fault,
@@ -78,6 +79,7 @@ def simulate(
 
         workload = Workload(record, profiles, seed, True, count_link_bytes, candidates, policy)
         saboteur = Saboteur(federation, workload, record)
+        calm = Calm(start_s=time.monotonic(), stalls_s=0.0)
         workload.while_a_node_lags(saboteur.follower_isolated(names[-1]))
         workload.while_cut_off(names[-1], saboteur.cut_off(names[-1]))
         if sites > 2:
@@ -86,6 +88,7 @@ def simulate(
         # A private job keeps to its estimate, but not if a link's bytes must take two hops.
         relayed = policy != "open" and sites > 2
         workload.overrun_a_cap(saboteur.link_cut(*names[:2]) if relayed else nullcontext())
+        record.add(calm)
         workload.while_a_node_crashes(saboteur.crash_in_a_job(names[1], messages=12))
         in_a_night = saboteur.crash_in_a_job(names[0], messages=8)
         workload.run_nights([("next", nullcontext()), ("corrected", in_a_night)])

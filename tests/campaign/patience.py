@@ -8,6 +8,7 @@ from typing import TypeVar
 from farspan.errors import NotFound, NotReady, Unavailable
 
 HEAL_S = 120.0  # after the faults: for the sites to mend, and for each job in its turn
+STALL_S = 20.0  # a busy machine doubles a job's time, but leaves no such silence in it
 PAUSE_S = 0.4
 
 T = TypeVar("T")

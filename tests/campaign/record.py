@@ -203,6 +203,12 @@ class Goal(Event, kw_only=True):
     what: str
 
 
+class Calm(Event, kw_only=True):
+    """A time in which no fault excuses a stall."""
+
+    stalls_s: float  # at most, in all
+
+
 class Ledger(Event, kw_only=True):
     """Lines of the site's audit ledger about what left it, and that no earlier event has."""
 
@@ -221,7 +227,7 @@ class Disk(Event, kw_only=True):
 E = TypeVar("E", bound=Event)
 AnyEvent = (
     Setup | Put | Recall | Submit | Poll | Cancel | Wave | Open | Witness | Read | Content | Twin
-    | Fault | LoopError | Disaster | Change | Goal | Ledger | Disk
+    | Fault | LoopError | Disaster | Change | Goal | Calm | Ledger | Disk
     | DayPut | Night | Rollback | Exposure | Renew | FullLoad
 )  # fmt: skip
 

@@ -5,7 +5,6 @@ from collections.abc import Callable
 from datetime import timedelta
 from pathlib import Path
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -19,6 +18,7 @@ from tests.campaign.facts import Facts
 from tests.campaign.faults import DISASTERS
 from tests.campaign.nights import STEPS
 from tests.campaign.record import (
+    Calm,
     Content,
     DayPut,
     Disaster,
@@ -45,7 +45,6 @@ from tests.campaign.record import (
 
 FAULTS = 10
 SEED = 1
-STALL_S = 20.0
 
 
 @pytest.fixture(scope="module")
@@ -84,35 +83,6 @@ def test_the_campaign_reaches_what_it_checks(folder):
     reasons = [status.reason or "" for status in facts.endings.values()]
     assert any("byte cap" in reason for reason in reasons)
     assert any("deadline" in reason and facts.setup.sites[-1] in reason for reason in reasons)
-
-
-def _longest_silence_s(facts: Facts, since_s: float, until_s: float) -> float:
-    """A busy machine doubles a job's time, but only a stall leaves a long silence in it."""
-    times_s = [
-        *(begun_s for begun_s, _ in facts.submissions.values()),
-        *(fault.end_s for fault in facts.record.of(Fault)),
-        *(
-            min(line.time_us for line in lines) / 1e6 - facts.setup.wall_offset_s
-            for lines in facts.messages.values()
-        ),
-    ]
-    return np.diff(np.clip(sorted([since_s, *times_s, until_s]), since_s, until_s)).max()
-
-
-def test_no_job_stalls_before_the_first_crash(folder):
-    facts = Facts(record := Record(folder))
-    crash = next(fault for fault in record.of(Fault) if fault.kind == "crash in a job")
-    assert 0 < _longest_silence_s(facts, record.of(Wave)[0].start_s, crash.start_s) < STALL_S
-
-
-def test_no_job_stalls_after_the_random_faults(folder):
-    facts = Facts(record := Record(folder))
-    settled_s = record.of(Recall)[-1].end_s
-    healed_s = max(
-        e.end_s for e in [*record.of(Fault), *record.of(Disaster)] if e.end_s < settled_s
-    )
-    ended_s = max(wave.end_s for wave in record.of(Wave) if wave.end_s < settled_s)
-    assert 0 < _longest_silence_s(facts, healed_s, ended_s) < 2 * STALL_S
 
 
 def _last(record: Record, kind: type, having: str) -> Event:
@@ -207,6 +177,7 @@ LIES: list[tuple[Callable, Callable[[Record], Event]]] = [
     (validators.jobs_end_once, _with_another_ending),
     (validators.errors_are_explicit, lambda r: replace(r.of(Put)[0], error="FarspanError")),
     (validators.heals, lambda r: Goal(what="a receipt", error="TimeoutError")),
+    (validators.heals, lambda r: replace(calm := r.of(Calm)[0], start_s=calm.start_s - 21)),
     (validators.windows_are_whole, lambda r: replace(r.of(DayPut)[0], number=-1)),
     (validators.windows_are_whole, lambda r: replace(r.of(DayPut)[0], error="BadInput")),
     (validators.windows_are_whole, lambda r: replace(r.of(DayPut)[5], error=None)),

@@ -24,8 +24,6 @@ def folder(tmp_path_factory) -> Path:
 
 test_every_promise_is_kept = opened.test_every_promise_is_kept
 test_the_campaign_reaches_what_it_checks = opened.test_the_campaign_reaches_what_it_checks
-test_no_job_stalls_before_the_first_crash = opened.test_no_job_stalls_before_the_first_crash
-test_no_job_stalls_after_the_random_faults = opened.test_no_job_stalls_after_the_random_faults
 
 
 def test_every_version_is_private(folder):

@@ -22,7 +22,9 @@ from tests.campaign.night_validators import (
     rollbacks_reach_every_site,
     windows_are_whole,
 )
+from tests.campaign.patience import STALL_S
 from tests.campaign.record import (
+    Calm,
     Cancel,
     Change,
     Content,
@@ -441,6 +443,23 @@ def heals(facts: Facts) -> Findings:
     for disk in facts.record.of(Disk):
         if disk.job_files:
             yield f"{disk.site}/{disk.node} keeps files of ended jobs: {disk.job_files}"
+    if facts.setup.steady_clocks:
+        yield from _stalls(facts)
+
+
+def _stalls(facts: Facts) -> Findings:
+    """Long times without a new job, a new message, a recalled receipt or the end of a fault."""
+    sent_us = (min(line.time_us for line in lines) for lines in facts.messages.values())
+    times_s = [
+        *(begun_s for begun_s, _ in facts.submissions.values()),
+        *(time_us / 1e6 - facts.setup.wall_offset_s for time_us in sent_us),
+        *(recall.end_s for recall in facts.record.of(Recall) if not recall.error),
+        *(fault.end_s for fault in facts.record.of(Fault)),
+    ]
+    for calm in facts.record.of(Calm):
+        silences_s = np.diff(np.clip(sorted([-np.inf, *times_s, np.inf]), calm.start_s, calm.end_s))
+        if (stalls_s := silences_s[silences_s > STALL_S]).sum() > calm.stalls_s:
+            yield f"nothing moved for {stalls_s.round()} s, though no fault was in the way"
 
 
 VALIDATORS: list[Callable[[Facts], Findings]] = [

@@ -25,8 +25,9 @@ from farspan.jobs.api import JobRequest, JobStatus
 from farspan.specs import ModelSpec, Policy, SolverSettings
 from tests.campaign.data import COLUMNS, TASTES, make_rows
 from tests.campaign.nights import Nights
-from tests.campaign.patience import HEAL_S, PAUSE_S
+from tests.campaign.patience import HEAL_S, PAUSE_S, STALL_S
 from tests.campaign.record import (
+    Calm,
     Cancel,
     Change,
     Content,
@@ -161,12 +162,13 @@ class Workload:
             finally:
                 self._start_the_clock()
                 self._ending.set()
-            mended_by_s = self._give_up_s
+            calm = Calm(start_s=time.monotonic(), stalls_s=2 * STALL_S)
             for site in self.members:
-                self._await_copies(site, mended_by_s)
+                self._await_copies(site, calm.start_s + HEAL_S)
         for future in futures:
             future.result()
         self._settle()
+        self._record.add(calm)
 
     def run_nights(self, steps: Sequence[tuple[str, AbstractContextManager[None]]]) -> None:
         """Outside `running`: take these steps, each under its fault."""
