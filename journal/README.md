@@ -411,6 +411,11 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A recovering site still guessed, and revived an erased user](bug-a-guess-revived-an-erased-user.md)
 - [An old erasure took a user's new rows in the next dataset](bug-an-old-erasure-took-new-rows.md)
 - [A site that had gone back hid its first backup](bug-the-first-backup-was-hidden.md)
+- [A deletion outdated what a restored site had listed or taken](bug-a-deletion-outdated-the-restore.md)
+- [A witness's second answer put erasures in the wrong order](bug-a-second-answer-reordered-erasures.md)
+- [A restore forgot an erasure of the site's last second](bug-an-erasure-in-the-last-second.md)
+- [Replaced machines came back, and stopped every job](bug-old-machines-came-back.md)
+- [The audit ledger hid the gap that a restore leaves](bug-the-audit-ledger-hid-its-gap.md)
 
 </details>
 

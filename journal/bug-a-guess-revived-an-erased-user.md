@@ -20,5 +20,6 @@ The code that matched erasures without ids to lost ones is gone. The notes of ea
 **Why a refusal.** We could accept the readmission and keep the user out. But if the erasure was a repeat, the replayed loads would then drop that user's rows for good. At a refusal, nothing is lost yet.
 
 **Cost.** A replay stops at a readmission until it has `--after`, if its erasures lack their old ids, or if no site has notes of them. That includes every replay at a site without peers.
+If the site is lost again before that answer, the unplaced erasure counts as a new request, and the user stays out.
 
 **Tests.** `test_no_replay_however_careless_overrules_a_new_erasure` in `tests/jobs/test_erasure_order.py` shuffles, doubles and skips steps in 1,500 histories. `tests/jobs/test_doubtful_erasures.py` has the single cases.

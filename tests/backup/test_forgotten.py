@@ -187,3 +187,63 @@ async def test_the_latest_version_of_an_old_backup_gets_a_second_copy(stage, sto
     await backups(stage, "c").restore(store)
     await stage.services("a").jobs.site.propose(Ask(["c"]))
     await eventually(lambda: kept(stage, "a") == [1, 2])
+
+
+@pytest.mark.parametrize("way_on", ["list again", "load again"])
+@on_stage()
+async def test_a_list_that_a_deletion_has_outdated_holds_the_resumption(stage, store, way_on):
+    await backups(stage, "b").back_up(store)
+    await delete_everywhere(stage)
+    await declare(stage, "a")
+    new_id = stage.services("b").rows.dataset("d").id
+    await restore_alone(stage, store)
+    await asyncio.gather(*map(stage.start, "ac"))
+    await eventually(lambda: [d.id for d in stage.services("b").rows.datasets()] == [new_id], 60)
+    with pytest.raises(Conflict, match="listed load first, but dataset d was deleted"):
+        await resume(stage, "b")
+    if way_on == "list again":
+        assert (await backups(stage, "b").restore(store)).datasets["d"].last_batch is None
+    else:
+        await stage.put("b", "first", replay=True)
+    await resume(stage, "b")
+
+
+@on_stage()
+async def test_the_audit_ledger_shows_the_gap_that_a_restore_leaves(stage, store):
+    audit = AuditClient(stage.cluster["b"].connect())
+
+    async def ends(*selection):
+        lines = await asyncio.to_thread(list, audit.with_gaps(*selection))
+        return [line.time_us for line in lines if line.direction == "lost"]
+
+    await backups(stage, "b").back_up(store)
+    await commit_and_close(stage, "lost")
+    lost_us = [line.time_us for line in await asyncio.to_thread(list, audit.crossings("lost"))]
+    assert not await ends()
+    await wipe(stage, "b")
+    await backups(stage, "b").restore(store)
+    await resume(stage, "b")
+    await commit_and_close(stage, "later")
+    since_us, until_us = await ends()
+    assert 0 < since_us < min(lost_us) and max(lost_us) < until_us
+    assert await ends("lost") == [since_us, until_us]
+    assert not (
+        await ends("later") or await ends(None, until_us + 1) or await ends(None, 0, since_us)
+    )
+
+
+@on_stage()
+async def test_a_quarantine_that_was_replayed_into_a_deleted_dataset_is_asked_for(stage, store):
+    await backups(stage, "b").back_up(store)
+    await delete_everywhere(stage)
+    await declare(stage, "a")
+    new_id = stage.services("b").rows.dataset("d").id
+    await restore_alone(stage, store)
+    await stage.rows["b"].quarantine("d", "first", "a robot")
+    await asyncio.gather(*map(stage.start, "ac"))
+    await eventually(lambda: [d.id for d in stage.services("b").rows.datasets()] == [new_id], 60)
+    await stage.put("b", "first", replay=True)
+    with pytest.raises(Conflict, match=r"dropped the quarantine of row \w+ .a robot"):
+        await resume(stage, "b")
+    await stage.rows["b"].quarantine("d", "first")
+    await resume(stage, "b")

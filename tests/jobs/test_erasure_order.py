@@ -208,3 +208,19 @@ def test_a_witness_that_was_away_takes_no_step_off_the_list():
     assert site.replay().due() == notes[2:]
     site.send(*steps[2])
     assert not site.replay().due()
+
+
+@pytest.mark.parametrize("kept", range(3))
+def test_a_witness_s_second_answer_may_add_older_steps(kept):
+    """As when it is restored itself, or when release 0.7.0 took only the missing ones."""
+    site, keys = Site(), KEYS[:1]
+    steps = ("e1", keys, None), ("r", keys, DAYS[0]), ("e2", KEYS[:2], None)
+    for step in steps:
+        site.send(*step)
+    notes, outcome, site.bars = notes_of(site.bars), site.outcome(), site.bars[:kept]
+    site.recall("witness", notes[2:])
+    site.recall("witness", notes)
+    assert site.replay().due() == notes[kept:]
+    for step in steps:
+        site.send(*step)
+    assert not site.replay().due() and site.outcome() == outcome

@@ -3,15 +3,18 @@
 import asyncio
 from datetime import date
 
+import pyarrow as pa
 import pytest
 
+from farspan import Client
 from farspan.errors import Conflict
 from farspan.jobs import erasure_memory, erasure_table, node_keys
 from farspan.jobs.api import Resume
 from farspan.jobs.commands import Ask
 from farspan.jobs.erasure_order import SEALED_BYTES
+from farspan.jobs.site import SiteServices
 from farspan.jobs.site_routes import SiteRoutes
-from tests.jobs.stage import on_stage
+from tests.jobs.stage import Blocking, on_stage
 from tests.support.site import eventually
 
 DAY = date(2026, 1, 2)
@@ -70,7 +73,7 @@ async def test_a_readmission_must_be_repeated_in_its_place(stage):
         await lose(stage)
         await rows.erase("d", ["u"])
         await rows.erase("d", ["u", "v"], batch_id="again")
-        with pytest.raises(Conflict, match=f"d: readmission back of 1 key from {DAY}"):
+        with pytest.raises(Conflict, match=f"(d:|repeat;) readmission back of 1 key from {DAY}"):
             await resume(stage)
         assert (await rows.readmit("d", ["u"], DAY)).overruled == 1
     await resume(stage)
@@ -257,3 +260,28 @@ async def test_a_site_that_must_ask_again_as_it_resumes_still_resumes(stage, new
     await stage.rows["b"].erase("d", ["u"], batch_id="request")
     losses = await resume(stage, "lost")
     assert losses and all(loss.settlement for loss in losses)
+
+
+@pytest.mark.parametrize("step", ["erasure", "erasure of a file", "readmission"])
+@on_stage()
+async def test_another_site_has_the_note_before_the_acknowledgement(stage, monkeypatch, step):
+    async def slowly(*arguments):
+        await asyncio.sleep(0.3)
+        await tell(*arguments)
+
+    tell, client = (
+        erasure_memory.ErasureMemory._tell,
+        Blocking(Client(stage.cluster["b"].connect())),
+    )
+    monkeypatch.setattr(erasure_memory.ErasureMemory, "_tell", slowly)
+    monkeypatch.setattr(erasure_memory, "WITNESS_S", 60)
+    monkeypatch.setattr(SiteServices, "unreachable", lambda _: {})
+    if step == "erasure":
+        await stage.rows["b"].erase("d", ["u"])
+    elif step == "readmission":
+        await stage.rows["b"].readmit("d", ["u"], DAY)
+    else:
+        monkeypatch.setattr("farspan.inputs.staging.BATCH_BYTES", 700)
+        users = pa.table({"user": [f"u{number}" for number in range(200)]})
+        assert (await client.ingest("d", users, op="erase")).batches > 1
+    assert remembered(stage, "a") or remembered(stage, "c")

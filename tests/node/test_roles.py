@@ -93,6 +93,7 @@ ALLOWED = {
         "POST /v1/models/{model}/promote",
         "GET /v1/audit/segments",
         "GET /v1/audit/segments/{segment}",
+        "GET /v1/audit/gaps",
         "PUT /v1/audit/tap",
         "GET /v1/audit/payloads/{sha256}",
         "GET /v1/revocations",

@@ -29,7 +29,6 @@ from farspan.errors import BadInput, Conflict, NotFound, NotReady, Unavailable
 from farspan.failpoints import failpoint
 from farspan.jobs import node_keys
 from farspan.jobs.commands import Restored
-from farspan.sitelog.restoring import FROZEN
 from farspan.transport import keys
 
 Untried = dict[Item, dict[str, str]]
@@ -57,7 +56,7 @@ class Making:
         """None if it gave way to an erasure, which must remove rows from the files that it pins."""
         site, log = self._site, self._host.log
         if log.frozen:
-            raise NotReady(FROZEN)
+            raise NotReady(log.restoring.state.refusal)
         self._progress.phase = "preparing"
         names = await self._run(self._repository.names)
         newest = await self._run(self._newest, names)

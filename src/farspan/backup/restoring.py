@@ -60,6 +60,8 @@ class Restoring:
         await log.sync()
         if site.is_replaying() and site.table.state.restored_from == manifest.summary():
             self._notes.append("the site already has this backup")
+            await site.reinstate()
+            await self._note_deleted(site.services.rows.store.state)
             return await self._report(manifest)
         self._check_empty()
         body = await self._open(manifest)
@@ -81,23 +83,19 @@ class Restoring:
 
     async def _note_deleted(self, rows: State) -> None:
         """Their loads must not be shown as present, as the next dataset may have the same ids."""
-        await (services := self._site.services).await_check()
-        views = services.state.membership.heard.values()
-        for name, ledger in rows.ledgers.items():
-            if any(view.deletion(name).covers(ledger.dataset) for view in views):
-                self._deleted.append(name)
-                self._notes.append(
-                    f"dataset {name} was deleted after the backup; if it was declared again, "
-                    "repeat all loads of the new one"
-                )
+        self._deleted = await self._site.deleted(rows)
+        self._notes += (
+            f"dataset {name} was deleted after the backup; if it was declared again, "
+            "repeat all loads of the new one"
+            for name in self._deleted
+        )
 
     async def _report(self, manifest: Manifest) -> Report:
-        reached = (await self._site.reached()).items()
         return Report(
             backup=manifest.summary(),
             moved_files=len(self._written),
             moved_bytes=sum(self._written),
-            datasets={name: each for name, each in reached if name not in self._deleted},
+            datasets=await self._site.reached(self._deleted),
             notes=self._notes,
         )
 

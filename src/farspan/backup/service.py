@@ -67,10 +67,12 @@ class BackupService:
         return json_response(await self.site.services.ask_leader(RESTORE, asked))
 
     async def _restore_in_place(self, _request: web.Request) -> web.Response:
-        await declare_in_place(self.site.services)
-        await self.site.services.rows.set_replaying(True)
-        await self.site.table.propose(DeclareInPlace())
-        return json_response(await self.site.reached())
+        site, rows = self.site, self.site.services.rows
+        await site.reinstate()
+        await declare_in_place(site.services)
+        await rows.set_replaying(True)
+        await site.table.propose(DeclareInPlace())
+        return json_response(await site.reached(await site.deleted(rows.store.state)))
 
     def _checked(self, location: Location) -> Location:
         if not location.s3:

@@ -1,16 +1,25 @@
 """The parts of a site that backups and restores work with, and their own table."""
 
+from collections.abc import Collection
+from contextlib import suppress
+
 from msgspec import Struct
 
 from farspan.backup.api import Backup, Reached
 from farspan.backup.contents import reached
 from farspan.backup.pins import Pins
 from farspan.backup.transfer import Transfer
+from farspan.errors import NotFound
+from farspan.jobs.commands import NoteListed
+from farspan.jobs.recovery import Listed
 from farspan.jobs.site import SiteServices
+from farspan.rows.state import State
+from farspan.sitelog.restoring import REPLACED, Thaw
 from farspan.sitelog.table import Entry
 
 TABLE = "backups"
 KEPT_TIMES = 1000
+LISTED_LOADS = 20  # of each dataset, which are enough to tell that its list is out of date
 
 
 class Backups(Struct):
@@ -56,11 +65,30 @@ class Site:
         self.pins = Pins(host, services.rows, services.versions)
         self.transfer = Transfer(host, services.rows, services.versions)
 
-    async def reached(self) -> dict[str, Reached]:
+    async def reinstate(self) -> None:
+        """A restore is the operator's word that these machines are the site."""
+        await (log := self.host.log).sync()
+        if log.restoring.state.attempt == REPLACED:
+            await log.restoring.propose(Thaw(REPLACED))
+
+    async def deleted(self, rows: State) -> list[str]:
+        """Its datasets that another site is known to have deleted."""
+        await self.services.await_check()
+        views = self.services.state.membership.heard.values()
+        datasets = (ledger.dataset for ledger in rows.ledgers.values())
+        return [d.name for d in datasets if any(view.deletion(d.name).covers(d) for view in views)]
+
+    async def reached(self, deleted: Collection[str]) -> dict[str, Reached]:
+        """The operator will not repeat these loads, so the site notes which it has shown."""
         rows = self.services.rows
         for dataset in rows.datasets():
-            await rows.loads(dataset.name)  # it waits until an earlier release's are converted
-        return reached(rows.store.state)
+            with suppress(NotFound):
+                await rows.loads(dataset.name)  # it waits until an earlier release's are converted
+        shown = {n: each for n, each in reached(rows.store.state).items() if n not in deleted}
+        ids = {name: [*each.loads[-LISTED_LOADS:], each.last_batch] for name, each in shown.items()}
+        listed = [Listed(rows.dataset(name), list(filter(None, ids[name]))) for name in shown]
+        await self.services.propose(NoteListed(listed))
+        return shown
 
     def is_replaying(self) -> bool:
         """Whether a restore was declared, and `site resume` has not followed."""

@@ -50,7 +50,7 @@ class Crossing(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """One line of the audit ledger."""
 
     time_us: int
-    direction: Literal["out", "in", "relayed"]
+    direction: Literal["out", "in", "relayed", "lost"]  # the last marks a gap, and is not stored
     peer: str
     kind: str  # a message kind, "call:METHOD", "answer:METHOD", or the border's own upkeep
     bytes: int  # on the wire, with framing and TLS; what leaves counts once for each hop

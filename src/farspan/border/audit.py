@@ -1,5 +1,7 @@
 """The admin's HTTP endpoints for the audit ledger and the tap."""
 
+from collections.abc import Callable
+
 from aiohttp import web
 
 from farspan.border.api import TapSetting
@@ -12,8 +14,16 @@ from farspan.transport.http import json_response, path_name, path_value, read_js
 
 FLUSH = Method[None, None]("audit.flush", None, None)
 
+Gaps = Callable[[], list[tuple[int, int]]]
+"""From and until when the ledger lacks lines, since the site was wiped or restored."""
 
-def add_audit_routes(host: Host, segments: Segments, ledger: Ledger, tap: Tap) -> None:
+
+def add_audit_routes(host: Host, segments: Segments, ledger: Ledger, tap: Tap, gaps: Gaps) -> None:
+    async def list_gaps(request: web.Request) -> web.Response:
+        if host.log.leader is not None:
+            await host.log.sync()
+        return json_response(gaps())
+
     async def list_segments(request: web.Request) -> web.Response:
         if host.log.leader is not None:
             await host.rpc.call(host.log.leader, FLUSH, None)
@@ -34,5 +44,6 @@ def add_audit_routes(host: Host, segments: Segments, ledger: Ledger, tap: Tap) -
     host.rpc.serve(FLUSH, lambda _: ledger.flush())
     host.api.route("GET", "/v1/audit/segments", "admin", list_segments)
     host.api.route("GET", "/v1/audit/segments/{segment}", "admin", read_segment)
+    host.api.route("GET", "/v1/audit/gaps", "admin", list_gaps)
     host.api.route("PUT", "/v1/audit/tap", "admin", set_tap)
     host.api.route("GET", "/v1/audit/payloads/{sha256}", "admin", read_payload)

@@ -142,11 +142,14 @@ class Gateway:
             if isinstance(packet, Call):
                 self.warm(packet.job)
             elif isinstance(packet, Dropped):
-                close_others(lambda other: other.number in packet.numbers)
+                close_others(
+                    lambda each: each.term == origin.term and each.number in packet.numbers
+                )
 
         link.heard_from(who.name, origin.via)
         surplus = list(responders)[: 1 - MAX_CONNECTIONS]
-        close_others(lambda other: other.term != origin.term or other in (origin, *surplus))
+        # Two copies of a site must not close each other's connections in turn.
+        close_others(lambda other: other.term < origin.term or other in (origin, *surplus))
         responders[origin] = responder
         try:
             await responder.run(on_packet)

@@ -15,7 +15,7 @@ from aiohttp import web
 from farspan.border import accounts
 from farspan.border.accounts import Account, BorderState, Command, account_name
 from farspan.border.api import RESERVE_BYTES, LinkState, Purpose, ends_of_hop
-from farspan.border.audit import add_audit_routes
+from farspan.border.audit import Gaps, add_audit_routes
 from farspan.border.channel import Channel
 from farspan.border.exchange import Exchange
 from farspan.border.frames import OTHER_PROTOCOL, PROTOCOL, decode
@@ -59,6 +59,7 @@ class Border:
     def __init__(self, host: Host) -> None:
         self.members: Callable[[], Collection[str]] = lambda: host.config.sites
         """The sites that take part now. Others are dialled only for a call, and never relay."""
+        self.gaps: Gaps = list
         self._host = host
         self._table = host.log.table("border", BorderState, Command, BorderState(), accounts.apply)
         self._store = Store(host)
@@ -71,7 +72,7 @@ class Border:
         self.serve(PROBE, _probe)
         self.serve(RELAY, self._offer_relay)
         self.segments = Segments(host)
-        add_audit_routes(host, self.segments, self._ledger, self._tap)
+        add_audit_routes(host, self.segments, self._ledger, self._tap, lambda: self.gaps())
         host.api.route("GET", PATH, "peer", self._admit)
         host.log.while_leader("border.gateway", self._lead)
 

@@ -59,7 +59,8 @@ def total(
     header = ["job", "submitter", "peer", "kind", "direction", "crossings", "bytes"]
     rows: list[list[object]] = [[getattr(s, field) or "-" for field in header] for s in sums]
     sent, received = (sum(s.bytes for s in sums if s.direction == way) for way in ("out", "in"))
-    show(sums, as_json, f"{table(header, rows)}\n{sent:,} bytes out, {received:,} in")
+    lost = ", without the lines that a restore has lost" * any(s.direction == "lost" for s in sums)
+    show(sums, as_json, f"{table(header, rows)}\n{sent:,} bytes out, {received:,} in{lost}")
 
 
 @audit.command()
@@ -80,7 +81,7 @@ def payload(sha256: str, profile: ProfileOption = None) -> None:
 def _crossings(
     profile: ProfileOption, job: str | None, since: datetime | None, until: datetime | None
 ) -> Iterator[Crossing]:
-    return AuditClient(connect(profile)).crossings(job, _time_us(since) or 0, _time_us(until))
+    return AuditClient(connect(profile)).with_gaps(job, _time_us(since) or 0, _time_us(until))
 
 
 def _time_us(time: datetime | None) -> int | None:

@@ -32,6 +32,25 @@ class AuditClient:
                     submitter = line.submitter or submitters.get(line.job)
                     yield msgspec.structs.replace(line, submitter=submitter)
 
+    def gaps(self) -> list[tuple[int, int]]:
+        """From and until when lines may be missing, since a wipe or a restore has lost them."""
+        return self._connection.call("GET", url("audit", "gaps"), list[tuple[int, int]])
+
+    def with_gaps(
+        self, job: str | None = None, since_us: int = 0, until_us: int | None = None
+    ) -> Iterator[Crossing]:
+        """The `crossings`, and then both ends of each gap in which more of them may have been."""
+        gaps, times_us = self.gaps(), []
+        for line in self.crossings(job, since_us, until_us):
+            times_us += [line.time_us] * bool(job)
+            yield line
+        for gap in gaps:
+            if min(times_us, default=since_us) <= gap[1] and (
+                until_us is None or gap[0] < until_us
+            ):
+                for kind, time_us in zip(("gap:from", "gap:until"), gap, strict=True):
+                    yield Crossing(time_us=time_us, direction="lost", peer="", kind=kind, bytes=0)
+
     def tap(self, on: bool) -> None:
         """Keep every payload that leaves from now on. Turning it off deletes them."""
         self._connection.request("PUT", url("audit", "tap"), json=TapSetting(on))

@@ -15,7 +15,7 @@ from farspan.jobs.commands import Ask, CatchUp, Disown, Fetched, Recollect, Rede
 from farspan.jobs.declarations import PIECE_TIMEOUT_S
 from farspan.jobs.erasure_memory import ErasureMemory
 from farspan.jobs.protocol import Directive, Inventory, VersionName
-from farspan.jobs.recovery import Standing
+from farspan.jobs.recovery import STANDING, Standing
 from farspan.jobs.site import LONGEST_PAUSE_S, RETRY_S, SiteServices
 from farspan.jobs.state import Job
 from farspan.rows.api import Dataset
@@ -25,7 +25,6 @@ from farspan.transport.api import Method
 JOBS_A_COMMAND = 100
 NOT_YET = -1  # in place of `askings`, so that the site still counts as unasked
 
-STANDING: Method[None, Standing] = Method("jobs.standing", None, Standing)
 INVENTORY: Method[None, Inventory] = Method("jobs.inventory", None, Inventory)
 PIECE: Method[tuple[str, int], bytes] = Method("jobs.dataset_piece", tuple[Name, int], bytes)
 FINISHED: Method[set[str], list[Directive]] = Method("jobs.finished", set[Name], list[Directive])

@@ -15,8 +15,9 @@ from farspan.jobs.protocol import (
     Submission,
     VersionName,
 )
+from farspan.jobs.recovery import Listed
 from farspan.jobs.state import Delivery
-from farspan.rows.api import Dataset, Meant
+from farspan.rows.api import Dataset, Meant, Quarantine
 from farspan.specs import ModelSpec
 from farspan.steady import Instant
 from farspan.versions.api import Choice, Loss, Settlement
@@ -213,6 +214,7 @@ class Owe(Struct, tag=True):
     peers: list[str]
     dataset: str  # its `drop_key`
     lost: Lost
+    weaves: bool = False  # the notes into an earlier answer's; up to 0.8.0, they came behind those
 
 
 class HearWitness(Struct, tag=True):
@@ -230,6 +232,13 @@ class Forfeit(Struct, tag=True):
     deleted: str = ""  # or of this one, whose deletion cannot have meant them
     refuses: bool = True  # the open jobs
     loads: tuple[str, ...] = ()  # that it took into the deleted one during a loss
+    quarantines: tuple[Quarantine, ...] = ()  # likewise
+
+
+class NoteListed(Struct, tag=True):
+    """`site restore` is about to show these loads as present."""
+
+    listed: list[Listed]
 
 
 class Settle(Struct, tag=True):
@@ -414,6 +423,7 @@ Command = (
     | Owe
     | HearWitness
     | Forfeit
+    | NoteListed
     | Settle
     | HoldChoices
     | CatchUp

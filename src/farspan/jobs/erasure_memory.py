@@ -28,6 +28,7 @@ from farspan.transport.api import Method, Slot
 
 NOTES_A_CALL = 1000
 TIMEOUT_S = 60.0
+WITNESS_S = 5.0  # that an erasure's acknowledgement waits for another site's note
 LOOK_AT_KEY_S = 5.0  # which is renewed without a restart
 
 Heads = dict[str, bytes]
@@ -47,6 +48,7 @@ class Recollection(Struct, frozen=True):
 TELL: Method[Telling, Heads] = Method("jobs.erasure_notes", Telling, Heads)
 RECALL: Method[None, Recollection] = Method("jobs.recall_erasures", None, Recollection)
 PAGE: Method[tuple[str, int], Page] = Method("jobs.erasure_page", tuple[str, int], Page)
+NOTED: Method[None, None] = Method("jobs.erasures_noted", None, None)
 
 logger = logging.getLogger(__name__)
 
@@ -56,12 +58,16 @@ class ErasureMemory:
 
     def __init__(self, site: SiteServices) -> None:
         self._site = site
+        self._told: dict[str, dict[str, int]] = {}  # by site and `drop_key`: of how many bars
+        self._gave_up = False  # no other site has heard anything since a wait for that ran out
         log = site.host.log
         self._table = log.table("erasure_notes", Memory, Change, Memory(), apply)
         log.table("erasure_days", Any, Any, None, lambda *_: None)  # of releases up to 0.4.0
         site.rows.readmitting.order_of = lambda *asked: lost_erasures.order_of(site, *asked)
         site.rows.erasing.may_be_behind = self._may_be_behind
         site.origin = lambda: self._secret_id() if self._table.state.secret else ""
+        site.rows.erasing.witnessed = site.rows.readmitting.witnessed = self._witnessed
+        site.host.rpc.serve(NOTED, self._await_witness)
         node_keys.serve(site.host)
         site.serve(TELL, self._hear)
         site.serve(RECALL, self._recollection)
@@ -93,8 +99,9 @@ class ErasureMemory:
                 notes += (Note.opened(sealed, known) for sealed in page)
             lost = lost_erasures.among(site, dataset, notes)
             for first in range(0, len(lost.notes), NOTES_A_CALL):
-                part = Lost(lost.after_us, lost.notes[first : first + NOTES_A_CALL])
-                await site.propose(Owe(site.name, peer, site.peers, dataset, part))
+                overlapping = lost.notes[max(first - 1, 0) : first + NOTES_A_CALL]
+                part = Lost(lost.after_us, overlapping)
+                await site.propose(Owe(site.name, peer, site.peers, dataset, part, weaves=True))
         knew = self._was_told_before_the_loss(set(theirs.told_under))
         await site.propose(HearWitness(peer, knew or not theirs.wiped, recovering or not knew))
 
@@ -103,6 +110,26 @@ class ErasureMemory:
         if self._site.state.history.restored_us:
             return self._secret_id() in told_under
         return bool(told_under - {self._secret_id()} if self._site.is_empty() else told_under)
+
+    async def _witnessed(self) -> None:
+        """A site that is cut off must still be able to erase, so this never fails."""
+        if self._site.peers:
+            with suppress(FarspanError):
+                await self._site.ask_leader(NOTED, None)
+
+    async def _await_witness(self, _: None) -> None:
+        """Wait until another site has the notes of all erasures and readmissions so far."""
+        site = self._site
+        await site.host.log.sync()
+        own = {
+            key: len(bars) for key, bars in lost_erasures.all_bars(site.rows.store.state).items()
+        }
+
+        def has_all(peer: str) -> bool:
+            return all(self._told.get(peer, {}).get(key, 0) >= own[key] for key in own)
+
+        if not self._gave_up and set(site.peers).difference(site.unreachable()):
+            self._gave_up = not await site.until(lambda: any(map(has_all, site.peers)), WITNESS_S)
 
     def _may_be_behind(self) -> bool:
         site = self._site
@@ -131,6 +158,7 @@ class ErasureMemory:
 
     async def _run(self) -> None:
         site = self._site
+        self._told.clear()
         while not site.state.recovery.in_force:
             memory, losses = self._table.state, site.state.history.losses
             unsettled = any(x.found_us == memory.loss_us and not x.settlement for x in losses)
@@ -173,11 +201,11 @@ class ErasureMemory:
         site, backoff = self._site, Backoff(RETRY_S, LONGEST_PAUSE_S)
         told: object = None
 
-        def news() -> object:
+        def news() -> tuple[dict[str, int], object]:
             history, own = site.state.history, lost_erasures.all_bars(site.rows.store.state)
             counts = {dataset: self._covered(bars, peer) for dataset, bars in own.items() if bars}
             past = history.losses, history.open_loss() and list(site.state.unasked)
-            return counts, len(self._table.state.slots), past, history.heard_from(peer).setbacks
+            return counts, (len(self._table.state.slots), past, history.heard_from(peer).setbacks)
 
         while True:
             await site.until(lambda: self._may_tell(peer) and news() != told)  # noqa: B023
@@ -189,6 +217,8 @@ class ErasureMemory:
                 await backoff.wait(RETRY_S)
             else:
                 told, backoff = telling, Backoff(RETRY_S, LONGEST_PAUSE_S)
+                self._told[peer], self._gave_up = telling[0], False
+                site.changed.fire()
 
     def _may_tell(self, peer: str) -> bool:
         """Once this site knows whether it has lost any of what the other remembers."""

@@ -10,6 +10,7 @@ from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
 from datetime import date
 from operator import itemgetter
+from typing import TypeVar
 
 import msgspec
 import numpy as np
@@ -71,6 +72,9 @@ class Note(Struct, frozen=True, array_like=True, omit_defaults=True):
         return cls(0, sealed.hex()[:_DIGEST_LENGTH], "", 0, None)
 
 
+AnyNote = TypeVar("AnyNote", Note, bytes)  # open or sealed
+
+
 class Lost(Struct, frozen=True):
     """What another site or a later backup has of one dataset, if this site lacks some of that."""
 
@@ -90,10 +94,10 @@ def notes_of(bars: Sequence[Bar]) -> list[Note]:
     return [note_of(bar) for bar in bars if bar.digest]
 
 
-def woven(kept: Sequence[bytes], after: bytes, told: Iterable[bytes]) -> list[bytes]:
+def woven(kept: Sequence[AnyNote], after: AnyNote | None, told: Iterable[AnyNote]) -> list[AnyNote]:
     """All of these notes, with the told ones in their order behind `after`."""
     places = {note: place for place, note in enumerate(kept)}
-    last, end = places.get(after, -1), len(kept)
+    last, end = places.get(after, -1) if after else -1, len(kept)
     for note in told:
         if places.get(note, -1) <= last:
             places[note] = end = end + 1

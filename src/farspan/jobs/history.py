@@ -89,10 +89,17 @@ class History(Struct):
     def is_lost_with(self, peers: list[str]) -> bool:
         """Whether this site and all of these have gone back in time, and none has resumed."""
         sites = [self.losses, *(self.heard_from(peer).losses for peer in peers)]
-        return all(
-            any(not x.settlement and (x.since_us or x.witness != x.site) for x in losses)
-            for losses in sites
-        )
+        return all(any(x.went_back and not x.settlement for x in losses) for losses in sites)
+
+    def gaps(self) -> list[tuple[int, int]]:
+        """The stretches of time whose records the site has lost. Several sites may report each."""
+        gaps: list[tuple[int, int]] = []
+        for loss in sorted((x for x in self.losses if x.went_back), key=lambda x: x.since_us):
+            if gaps and loss.since_us <= gaps[-1][1]:
+                gaps[-1] = gaps[-1][0], max(gaps[-1][1], loss.found_us)
+            else:
+                gaps.append((loss.since_us, loss.found_us))
+        return gaps
 
     def has_checked(self, peer: str) -> bool:
         """Whether a site has compared its memory with this one's, since that was restored."""

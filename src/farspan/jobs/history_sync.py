@@ -6,13 +6,15 @@ import logging
 import time
 
 from farspan.concurrency import Backoff, together, wait_at_most
-from farspan.errors import FarspanError, Unavailable
+from farspan.errors import Conflict, FarspanError, Unavailable
 from farspan.failpoints import failpoint
 from farspan.jobs.commands import CheckMark, HearMark, OfferMark
 from farspan.jobs.history import Remembered, Told
 from farspan.jobs.membership_sync import MembershipSync
+from farspan.jobs.recovery import STANDING
 from farspan.jobs.restores import Restores
 from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, SiteServices
+from farspan.sitelog.restoring import REPLACED, Freeze
 from farspan.transport.api import Method
 from farspan.versions.api import Loss
 
@@ -122,9 +124,16 @@ class HistorySync:
                 continue
             request = (told, site.state.history.losses)
             failpoint("jobs.before_tell_history")
-            answer = await site.border.call(
-                peer, HISTORY, request, job=job, timeout_s=CALL_TIMEOUT_S, backoff=backoff
-            )
+            try:
+                answer = await site.border.call(
+                    peer, HISTORY, request, job=job, timeout_s=CALL_TIMEOUT_S, backoff=backoff
+                )
+            except Conflict as error:
+                await site.host.log.sync()
+                if site.state.history.told_to(peer) != told:
+                    continue
+                await site.host.log.restoring.propose(Freeze(REPLACED))
+                raise Unavailable(str(error)) from None
             failpoint("jobs.after_tell_history")
             backup_us = site.started()[0]
             await site.propose(CheckMark(site.name, peer, answer, site.peers, backup_us, True))
@@ -132,5 +141,11 @@ class HistorySync:
         site.changed.fire()
 
     async def _hear(self, peer: str, request: Request) -> Remembered:
-        await self._site.propose(HearMark(peer, *request))
-        return self._site.state.history.heard_from(peer)
+        """Machines that a restore has replaced still have keys, but not the site's addresses."""
+        site, mark = self._site, request[0].offered
+        if mark.epoch > site.state.history.heard_from(peer).mark.epoch:
+            standing = await site.border.call(peer, STANDING, None, timeout_s=CALL_TIMEOUT_S)
+            if standing.told.offered != mark:
+                raise Conflict(f"site {site.name} reaches site {peer} on other machines")
+        await site.propose(HearMark(peer, *request))
+        return site.state.history.heard_from(peer)

@@ -9,9 +9,11 @@ from itertools import chain
 
 from msgspec import Struct, field
 
-from farspan.jobs.erasure_order import Lost, Note, notes_of
+from farspan.jobs.erasure_order import Lost, Note, notes_of, woven
 from farspan.jobs.history import Told
+from farspan.rows.api import Dataset, Quarantine
 from farspan.rows.state import Bar
+from farspan.transport.api import Method
 
 
 class Standing(Struct, frozen=True):
@@ -20,6 +22,16 @@ class Standing(Struct, frozen=True):
     told: Told  # to the site that asks, which so sees a loss that this one has yet to find
     recovering: bool  # or, like a site that was just added, it has yet to copy a latest version
     empty: bool  # it may yet be restored from a backup
+
+
+STANDING: Method[None, Standing] = Method("jobs.standing", None, Standing)
+
+
+class Listed(Struct, frozen=True):
+    """What `site restore` has shown of a dataset."""
+
+    dataset: Dataset
+    loads: list[str]  # the last ids
 
 
 class Recovery(Struct):
@@ -32,16 +44,21 @@ class Recovery(Struct):
     unfiled: list[Note] = field(default_factory=list, name="settled")  # the same, of release 0.8.0
     witnesses: dict[str, bool] = {}  # that have answered: whether each still had this site's notes
     recovering: list[str] = []  # those that may have lacked their own past when they answered
-    dropped: dict[
-        str, list[str]
-    ] = {}  # by dataset: loads that it took before it heard of a deletion
+    dropped: dict[str, list[str]] = {}  # by dataset: loads taken before it heard of a deletion
+    unquarantined: dict[str, list[Quarantine]] = {}  # likewise
+    listed: list[Listed] = []
 
-    def owe(self, dataset: str, source: str, lost: Lost) -> None:
-        """Until the loss is settled, this only grows."""
+    def owe(self, dataset: str, source: str, lost: Lost, weaves: bool = True) -> None:
+        """Until the loss is settled, this only grows. A later answer may add older notes."""
         if lost.notes:
             known = self.owed.setdefault(dataset, {}).get(source, lost)
-            notes = list(dict.fromkeys([*known.notes, *lost.notes]))
-            self.owed[dataset][source] = Lost(known.after_us, notes)
+            if weaves:
+                both = Lost(
+                    min(known.after_us, lost.after_us), woven(known.notes, None, lost.notes)
+                )
+            else:
+                both = Lost(known.after_us, list(dict.fromkeys([*known.notes, *lost.notes])))
+            self.owed[dataset][source] = both
 
     def hear(self, peer: str, remembers: bool, recovering: bool) -> None:
         self.witnesses[peer] = remembers or self.witnesses.get(peer, False)
@@ -66,7 +83,8 @@ class Recovery(Struct):
                 self.past[name] = list(dict.fromkeys(notes))
             else:
                 self.unfiled = list(dict.fromkeys(chain(self.unfiled, *lists)))
-        self.owed, self.witnesses, self.dropped = kept, {}, {}
+        self.owed, self.witnesses = kept, {}
+        self.dropped, self.unquarantined, self.listed = {}, {}, []
 
 
 def name_of(dataset: str) -> str:

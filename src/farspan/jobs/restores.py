@@ -26,6 +26,7 @@ from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, SiteServices
 from farspan.jobs.state import Jobs
 from farspan.jobs.tidemark import Tidemark, lasting_folder
 from farspan.jobs.transitions import apply
+from farspan.sitelog.restoring import REPLACED
 from farspan.sitelog.store import log_path
 from farspan.sitelog.table import Entry
 from farspan.transport.api import Method
@@ -200,6 +201,8 @@ class Restores:
         """Raise NotReady while readers may have had a later version from this site."""
         site, state = self._site, self._site.state
         site.check_not_in_doubt()
+        if (restoring := site.host.log.restoring.state).attempt == REPLACED:
+            raise NotReady(restoring.refusal)
         unsure = set(site.peers) <= {*state.unasked, *state.recovery.recovering}
         unheard = unsure and (state.unasked or site.is_empty()) and state.history.open_loss()
         if unheard or (state.history.losses and site.lacking(model)):

@@ -82,6 +82,7 @@ class SiteServices:
         self._started: tuple[int, float] | None = None
         host.keep_running("jobs.note_start", self._note_start)
         border.members = lambda: self.sites
+        border.gaps = lambda: self.state.history.gaps()
         self.clocks = Clocks(host)
         self.carried = CarriedTime(host, self.clocks)
         self.trade_choices: Callable[[str], Awaitable[None]] = lambda _peer: asyncio.sleep(0)

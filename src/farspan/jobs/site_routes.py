@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from farspan.concurrency import wait_at_most
 from farspan.errors import BadInput, Conflict, NotReady
 from farspan.exposure.books import Witnessed
-from farspan.jobs import lost_erasures
+from farspan.jobs import dropped, lost_erasures
 from farspan.jobs.agreement import disputes
 from farspan.jobs.api import Consent, Resume, SiteChange, Sites
 from farspan.jobs.commands import Forfeit, GiveConsent, Settle, Spare, WithdrawConsent
@@ -136,8 +136,8 @@ class SiteRoutes:
         missing, askings = list(lost_erasures.missing(site)), site.state.askings
         if missing and not resume.accept_lost_erasures:
             raise Conflict(f"{'; '.join(each.cause for each in missing)}. {missing[0].advice}")
-        if resume.rows == "reloaded":
-            self._check_dropped_loads_are_back()
+        if resume.rows == "reloaded" and (causes := list(dropped.not_back(site))):
+            raise Conflict(f"{'; '.join(causes[: lost_erasures.NAMED])}; or pass --accept-loss")
         if uncopied := self._uncopied():
             raise NotReady(
                 f"site {site.name} is still copying {uncopied} from another site; run this again "
@@ -154,18 +154,6 @@ class SiteRoutes:
         await site.propose(
             Settle(settlement, last_changes_us, askings=askings, dormant=dormant, files=True)
         )
-
-    def _check_dropped_loads_are_back(self) -> None:
-        site = self._site
-        for name, loads in site.state.recovery.dropped.items():
-            ledger = site.rows.store.state.ledgers.get(name)
-            saved = {*ledger.committed, *ledger.receipts} if ledger else set()
-            if missing := [load for load in loads if load not in saved]:
-                raise Conflict(
-                    f"site {site.name} has dropped load {', '.join(missing[: lost_erasures.NAMED])}"
-                    f", which it took before it heard that dataset {name} was deleted; send it to "
-                    f"the next dataset {name} under that --id, or pass --accept-loss"
-                )
 
     async def _note_unwitnessed_exposure(self) -> None:
         """If every site has lost its past, the totals must say that they may lack some jobs."""

@@ -68,13 +68,14 @@ class Tombstones:
         """A site that was restored to before its agreement may have taken new rows since."""
         site = self._site
         if site.state.history.open_loss():
-            receipts = site.rows.store.state.ledger(dataset.name).receipts.values()
-            back_us = site.back_since_us()
-            taken = (
-                r.load or r.batch_id for r in receipts if r.time_us > back_us and r.op != "erase"
-            )
-            if loads := tuple(dict.fromkeys(taken))[:KEPT_LOADS]:
-                await site.propose(Forfeit(site.name, dataset.name, loads=loads))
+            ledger, back_us = site.rows.store.state.ledger(dataset.name), site.back_since_us()
+            receipts = (r for r in ledger.receipts.values() if r.time_us > back_us)
+            taken = (r.load or r.batch_id for r in receipts if r.op != "erase")
+            loads = tuple(dict.fromkeys(taken))[:KEPT_LOADS]
+            new = (each for each in ledger.quarantines if each.from_us > back_us)
+            quarantines = tuple(each for each in new if not each.until_us)[:KEPT_LOADS]
+            if loads or quarantines:
+                await site.propose(Forfeit(site.name, dataset.name, True, loads, quarantines))
         elif not site.state.closing(dataset) and site.rows.last_change_us(dataset.name):
             await site.propose(Forfeit(site.name, dataset.name))
 

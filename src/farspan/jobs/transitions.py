@@ -35,6 +35,7 @@ from farspan.jobs.commands import (
     KeepBlocks,
     Measured,
     NoteClosed,
+    NoteListed,
     Obey,
     OfferMark,
     Owe,
@@ -141,12 +142,16 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             if state.history.note_restore(site, backup_us, entry.time_us):
                 _follow_loss(state, peers, backup_us, forgets, entry)
                 _refuse_after_loss(state, backup_us)
-        case Forfeit(site, deleted, refuses, loads):
+        case Forfeit(site, deleted, refuses, loads, quarantines):
+            if quarantines:
+                state.recovery.unquarantined[deleted] = list(quarantines)
             if loads:
                 state.recovery.dropped[deleted] = list(loads)
             state.history.forfeit(site, deleted, entry.time_us)
             if refuses:
                 _refuse_after_loss(state, 0)
+        case NoteListed(listed):
+            state.recovery.listed = listed if state.history.open_loss() else []
         case Settle(settlement, last_changes_us, unwitnessed, once, askings, dormant, files):
             state.check_caught_up()
             if askings not in (None, state.askings):
@@ -212,7 +217,7 @@ def _ask_again(state: Jobs, peer: str) -> None:
 
 
 def _owe(state: Jobs, command: Owe, entry: Entry) -> None:
-    state.recovery.owe(command.dataset, command.peer, command.lost)
+    state.recovery.owe(command.dataset, command.peer, command.lost, command.weaves)
     news = set(command.lost.notes).difference(state.recovery.settled)
     if news and not state.history.open_loss():
         witness = command.peer if command.peer in command.peers else command.site

@@ -29,6 +29,7 @@ class Health(Struct, frozen=True, kw_only=True):
     device: str = "cpu"  # or the name of the GPU that it multiplies on
     device_trouble: str | None = None  # why it does not use the GPU that it should
     restoring: bool = False  # a restore of its site has begun, and not ended
+    replaced: bool = False  # its site was restored on other machines
 
 
 class MemberStatus(Struct, frozen=True, kw_only=True):

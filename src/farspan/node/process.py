@@ -12,6 +12,7 @@ from farspan import failpoints
 from farspan.kernels.device import Device
 from farspan.node.api import Health, Restart
 from farspan.sitelog.host import Host
+from farspan.sitelog.restoring import REPLACED
 from farspan.transport.api import ANY_CLIENT
 from farspan.transport.http import caller, json_response, read_json
 
@@ -45,6 +46,7 @@ class Process:
         troubles = log.trouble(), host.supervisor.trouble(), host.rpc.identity.trouble
         chores = [chore() for chore in self.chores]
         trouble = "; ".join(filter(None, [*troubles, *chores])) or None
+        replaced = log.restoring.state.attempt == REPLACED
         return Health(
             site=host.config.site,
             node=host.config.node,
@@ -60,7 +62,8 @@ class Process:
             arithmetic=log.info.arithmetic,
             device=self._device.name,
             device_trouble=self._device.trouble,
-            restoring=log.frozen,
+            restoring=log.frozen and not replaced,
+            replaced=replaced,
         )
 
     async def _health(self, request: web.Request) -> web.Response:

@@ -7,6 +7,7 @@ from farspan.jobs.api import NOTICED_WAIT_S, iso_time, loss_finding
 from farspan.jobs.checkup import parted
 from farspan.node.status_api import NodeStatus, Problem, SiteStatus
 from farspan.placement import MIN_COPIES, Placement
+from farspan.sitelog.restoring import REPLACED_ADVICE, REPLACED_CAUSE
 
 LOW_DISK_BYTES = 2**30
 CERTIFICATE_NOTICE_DAYS = 30
@@ -55,6 +56,8 @@ def _of_site(status: SiteStatus) -> Iterator[Problem]:
         cause = f"site {status.site} is being restored, so it saves no rows and runs no jobs"
         advice = "If that was interrupted, run `farspan site restore` again."
         yield Problem("critical", status.site, cause, advice)
+    if any(health.replaced for health in healths):
+        yield Problem("critical", status.site, REPLACED_CAUSE, REPLACED_ADVICE)
     if len(releases := sorted({health.release for health in healths})) > 1:
         cause = f"its nodes run releases {', '.join(releases)}"
         yield Problem("warning", status.site, cause, "Finish the rolling restart.")

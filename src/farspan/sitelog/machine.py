@@ -7,7 +7,7 @@ from msgspec.msgpack import decode
 
 from farspan.sitelog.journal import Journal
 from farspan.sitelog.messages import Record
-from farspan.sitelog.restoring import FROZEN, RESTORING, Restoring
+from farspan.sitelog.restoring import RESTORING, Restoring
 from farspan.sitelog.table import Entry, Outcome, Table, Unreadable
 
 COMPACT_RECORDS = 4096
@@ -66,7 +66,7 @@ class Machine:
                 if attempt:
                     outcome = self.table(ATTEMPTS).run(attempt, entry)
                 if self.restoring.attempt and self.table(name).restorable:
-                    outcome = Outcome(error=("Unavailable", FROZEN))
+                    outcome = Outcome(error=("Unavailable", self.restoring.refusal))
                 if not outcome.error:
                     outcome = self.table(name).run(command, entry)
             self.applied += 1

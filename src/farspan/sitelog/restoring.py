@@ -16,6 +16,13 @@ from farspan.sitelog.table import Entry, Table
 RESTORING = "restoring"
 PIECE_BYTES = 4 * 2**20
 FROZEN = "the site is being restored; if that was interrupted, run `farspan site restore` again"
+REPLACED = "replaced"  # in place of an attempt: other machines have become the site
+REPLACED_CAUSE = "the other sites reach this site on other machines, so these change nothing"
+REPLACED_ADVICE = (
+    "Stop them, and give clients a new profile. If these are the right ones, stop the others, "
+    "correct every site's configuration, and run `farspan site restore` here, with --in-place "
+    "unless that command filled them."
+)
 
 
 class Restoring(Struct):
@@ -24,6 +31,10 @@ class Restoring(Struct):
     skipped: int = 0  # added to the index of each entry that tables and services see
     past_us: int = 0  # every new entry is later
     replaced: tuple[str, int] = ("", 0)  # the last attempt that replaced the tables, and when
+
+    @property
+    def refusal(self) -> str:
+        return f"{REPLACED_CAUSE}. {REPLACED_ADVICE}" if self.attempt == REPLACED else FROZEN
 
 
 class _Step(Struct, tag=True):

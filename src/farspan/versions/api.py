@@ -57,6 +57,11 @@ class Loss(Struct, frozen=True, kw_only=True):
     settlement: Settlement | None = None  # until then, the site takes part in no job
     dataset: str = ""  # if it is only of rows of this deleted one; then only that name's jobs stop
 
+    @property
+    def went_back(self) -> bool:
+        """Whether the whole site did so. Otherwise it has only dropped some rows."""
+        return bool(self.since_us or self.witness != self.site)
+
 
 class Manifest(Struct, frozen=True, kw_only=True):
     """Everything about a version but its blocks.

@@ -2,7 +2,7 @@
 
 import asyncio
 from bisect import bisect_left
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from copy import copy
 from datetime import date
@@ -50,8 +50,17 @@ class Erasing:
         self._batches = batches
         self.may_be_behind: Callable[[], bool] = lambda: False
         """Whether the site has yet to learn if it has lost any readmissions."""
+        self.witnessed: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
+        """Returns once a restore would be asked for all erasures so far, if that can be had."""
 
     async def erase(
+        self, dataset: Dataset, batch_id: str, batch: Batch, within_s: float
+    ) -> Receipt:
+        receipt = await self._save(dataset, batch_id, batch, within_s)
+        await self.witnessed()
+        return receipt
+
+    async def _save(
         self, dataset: Dataset, batch_id: str, batch: Batch, within_s: float
     ) -> Receipt:
         store, name = self._store, dataset.name
@@ -59,7 +68,7 @@ class Erasing:
         if receipt := await self._batches.repeated(dataset, batch_id, batch):
             if (batch_id := id_for_repeat(store.state.ledger(name), receipt)) == receipt.batch_id:
                 return receipt
-            return await self.erase(dataset, batch_id, batch, within_s)
+            return await self._save(dataset, batch_id, batch, within_s)
         asked_us = (await self._host.clock.exact()).least_us
         hashes = await self._host.io(hashes_of, batch)
         found, saved = await self._count_rows(name, hashes), await self._intake.save(Kept(batch))

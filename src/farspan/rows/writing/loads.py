@@ -135,7 +135,10 @@ class Loads:
     async def commit(self, dataset: str, load_id: str, ticket: str) -> Load:
         """The last check of a large load may outlast a request. The retry then finds its result."""
         async with self._refusing(dataset, ticket):
-            return await asyncio.shield(self._commit(dataset, load_id, ticket))
+            load = await asyncio.shield(self._commit(dataset, load_id, ticket))
+        if load.committed and load.op == "erase":
+            await self._erasing.witnessed()
+        return load
 
     async def _commit(self, dataset: str, load_id: str, ticket: str) -> Load:
         for _ in range(ATTEMPTS):

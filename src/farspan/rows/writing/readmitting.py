@@ -47,6 +47,7 @@ class Readmitting:
         self._store = store
         self.order_of: Callable[[str, str, str, list[Bar]], Awaitable[Order]]
         self.order_of = lambda _dataset, _id, _digest, _bars: asyncio.sleep(0, Order([]))
+        self.witnessed: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)  # as in `Erasing`
 
     async def readmit(
         self, dataset: Dataset, readmission_id: str, batch: Batch, from_day: date, placing: Placing
@@ -65,6 +66,7 @@ class Readmitting:
                 readmit = replace(readmit, id=own_id, keys=keys, overruling=newer, repeats=repeats)
             done: Readmission | None = await store.table.propose(readmit, Readmission | None)
             if done:
+                await self.witnessed()
                 return replace(done, id=readmission_id)
         raise crowded(dataset.name)
 
