@@ -38,3 +38,9 @@ first night `week-02`. Names without a number, month or weekday have no order.
 **Later.** An independent test of the clients got `jan-5-fixed` past `jan-6`, and `DAY-am` past `DAY-pm`, since names
 with other words were not compared. Nights are now compared as far as they are spelled alike, and the times of day have
 their order.
+
+**A regression.** An independent review showed that my premise was too wide: `mon-11` and `mon-w2` go round for weeks
+without a repeat, and their second week was refused. A name is now looked for among the earlier ones only if it skips
+ahead. A week's number goes first, a day of the month counts if its weekday agrees, and a hash has no order. A test now
+runs nine spellings through four weeks. `delta-6` after `full-7`, and `DAY` after `DAY-2`, still load. They are spelled
+like two feeds, and like a day's last export, which must.

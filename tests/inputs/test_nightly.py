@@ -11,7 +11,9 @@ import pytest
 from farspan.cli.nightly import _load_night
 from farspan.errors import BadInput, Conflict, NotReady, Unavailable
 from farspan.inputs import files, nights
-from farspan.rows.table import night_names
+from farspan.rows.api import Dataset, Load
+from farspan.rows.state import Ledger
+from farspan.rows.table import guards, night_names
 from tests.inputs.site import TODAY, with_and_without_days, write_csv
 
 
@@ -182,6 +184,18 @@ def test_a_rerun_dates_a_night_that_an_earlier_release_left_undated(site, tmp_pa
         "mon-14 tue-02",
         "sun-31 mon-1",
         "mon fri",
+        "fri-8 mon-11",
+        "fri-29 mon-1",
+        "fri-w1 mon-w2",
+        "q1-w13 q2-w1",
+        "rerun-jan-5 jan-6",
+        "mon-11-am mon-1-pm",
+        "2026-01-05-12-pm 2026-01-05-1-pm",
+        "2026-01-05-9-30am 2026-01-05-1-30pm",
+        "night-5-pm night-6-am",
+        "night-5-11pm night-6-1am",
+        "jan-5-11pm jan-6-1am",
+        "11am 1pm",
         "2026-01-05-am 2026-01-05-pm",
         "2026-01-05-11-am 2026-01-05-1-pm",
         "jan-5-pm jan-6-am",
@@ -326,3 +340,34 @@ def test_a_night_whose_files_were_moved_keeps_its_rows_and_says_so(site, tmp_pat
     (tmp_path / "monday/_SUCCESS").touch()
     run_night(site, tmp_path, "monday")
     site.check([])
+
+
+def ledger_with(names):
+    fields = {"ticket": "", "op": "replace", "content": "", "index": 0, "columns": 1, "rows": 1}
+    loads = {name: Load(id=name, seal=name, **fields) for name in names}
+    return Ledger(Dataset("d", "a", 1), committed=loads)
+
+
+@pytest.mark.parametrize(
+    "form", ["%a-%d", "%d-%a", "%a-w%V", "w%V-%a", "w%U-%a", "%b-%d", "%a-%d-%b", "%m%d", "day-%j"]
+)
+@pytest.mark.parametrize("days_a_week", [5, 7])
+@pytest.mark.parametrize("start", [date(2027, 1, 4), date(2027, 1, 20), date(2027, 2, 14)])
+def test_four_weeks_load_in_order_and_no_night_does_a_day_or_two_late(form, days_a_week, start):
+    days = (start + timedelta(number) for number in range(28))
+    names = [f"{day:{form}}" for day in days if day.weekday() < days_a_week]
+    for at, name in enumerate(names):
+        guards.check_night(ledger_with(names[:at]), name)
+        for later in filter(None, [names[at + 1 : at + 2], names[at + 1 : at + 3]]):
+            with pytest.raises(Conflict, match="would replace newer rows"):
+                guards.check_night(ledger_with(names[:at] + later), name)
+
+
+@pytest.mark.parametrize(
+    "names",
+    ["2026-01-05-9f3c2ab 2026-01-05-4be71d0", "jan-4 jun-7 dec-27 jan-3 jan-10", "app-107 web-6"],
+)
+def test_names_that_say_nothing_against_their_order_load(names):
+    *earlier, last = names.split()
+    guards.check_night(ledger_with(earlier), last)
+    assert (night_names.compare(last, earlier[-1]) or 0) <= 0

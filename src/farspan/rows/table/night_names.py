@@ -16,6 +16,8 @@ MONTHS = "january february march april may june july august september october no
 WEEKDAYS = "monday tuesday wednesday thursday friday saturday sunday"
 TIMES = {"am": 0, "morning": 0, "noon": 1, "midday": 1, "pm": 2, "afternoon": 2, "evening": 3}
 MONTH, WEEKDAY, NUMBER, TIME = "M", "W", "N", "T"
+WEEKS = ("w", "wk", "week")
+_HASH = re.compile(r"\b(?![\da-f]*(feb|dec))(?=\d*[a-f])[\da-f]{7,}\b.*")  # and all after it
 _CYCLES = {MONTH: 12, WEEKDAY: 7}
 _TURNS = {  # from the end of a week or a year to the start of the next
     WEEKDAY: {(6, 0)},
@@ -51,11 +53,12 @@ def compare(night: str, other: str, is_night: bool = True) -> int | None:
         return apart.days
     if not ((is_night or alike) and (differences := _differences(own, its))):
         return 0 if alike else None
-    if days:  # `1-pm` follows `11-am`
-        _, place, its_place = min(differences, key=lambda each: each[0] != TIME)
-        return its_place - place
     (kind, place, its_place), *rest = differences
     ahead = its_place - place
+    if days:
+        return ahead
+    if _is_days_after(own, its) or _is_days_after(its, own):
+        return 1 if _is_days_after(its, own) else -1
     if kind == WEEKDAY and any(1 <= a < b <= 31 and (b - a - ahead) % 7 == 0 for _, a, b in rest):
         return 1  # the numbers fit as days of one month
     if _TURNS.get(kind, set()) & {(place, its_place), (its_place, place)}:
@@ -66,31 +69,43 @@ def compare(night: str, other: str, is_night: bool = True) -> int | None:
 
 
 def is_between(night: str, first: str, last: str) -> bool:
-    """Whether names of one spelling have passed it on their way, even if they started again."""
-    steps = pairwise(map(_parts, (first, night, last, first)))
+    """Whether it skips ahead to where the names have been before they started again."""
+    own, its = _parts(night), _parts(last)
+    for kind, place, its_place in _differences(own, its)[:1]:
+        is_next = place == its_place + 1 or (its_place, place) in _TURNS.get(kind, ())
+        shares_month = any(part.kind == MONTH and part in its for part in own)
+        shares_day = own[0].kind == WEEKDAY and own[0] == its[0]
+        if is_next or shares_month or shares_day or _is_days_after(own, its):
+            return False
+    steps = pairwise([_parts(first), own, its, _parts(first)])
     return sum(a < b for step in steps for _, a, b in _differences(*step)[:1]) == 2
 
 
-def _differences(own: list[_Part], its: list[_Part]) -> list[tuple[str, int, int]]:
-    """The kinds and places of the parts that differ, as far as the names are spelled alike.
+def _is_days_after(own: list[_Part], its: list[_Part]) -> bool:
+    """Whether its weekday and its number, as a day of the month, are the same few days ahead."""
+    found = {kind: (place, its_place) for kind, place, its_place in _differences(own, its)[:2]}
+    if found.keys() != {WEEKDAY, NUMBER}:
+        return False
+    (weekday, its_weekday), (day, its_day) = found[WEEKDAY], found[NUMBER]
+    days = (weekday - its_weekday) % 7  # six would also be the day before
+    return days < 6 and max(day, its_day) <= 31 and its_day + days - day in (0, 28, 29, 30, 31)
 
-    With a month, they are read as a date.
-    """
+
+def _differences(own: list[_Part], its: list[_Part]) -> list[tuple[str, int, int]]:
+    """The kinds and places of the parts that differ, as far as the names are spelled alike."""
     pairs = takewhile(lambda pair: pair[0].kind == pair[1].kind, zip(own, its, strict=False))
-    found = [(a.kind, a.place, b.place) for a, b in pairs if a != b]
-    if any(part.kind == MONTH for part in own):
-        found.sort(key=lambda each: (MONTH, NUMBER, WEEKDAY, TIME).index(each[0]))
-    return found
+    return [(a.kind, a.place, b.place) for a, b in pairs if a != b]
 
 
 def _parts(night: str) -> list[_Part]:
-    parts = []
-    for number, half, word in re.findall(r"(\d+)(?:st|nd|rd|th|([ap]m))?|([a-z]+)", night.lower()):
-        if half:
-            hhmm = int(number) * (100 if len(number) <= 2 else 1)
-            parts.append(_Part(NUMBER, hhmm % 1200 + 1200 * (half == "pm")))
-        elif number:
+    """In the order in which they decide: as written, but a month and its day or a week go first."""
+    text = re.sub(YEAR_FIRST, " date ", night) if days_in(night) else night
+    parts: list[_Part] = []
+    for number, word in re.findall(r"(\d+)(?:st|nd|rd|th)?|([a-z]+)", _HASH.sub("", text.lower())):
+        if number:
             parts.append(_Part(NUMBER, int(number)))
+        elif word in ("am", "pm") and (hhmm := _take_time(parts, text)) is not None:
+            parts.append(_Part(NUMBER, hhmm % 1200 + 1200 * (word == "pm")))
         elif word in TIMES:
             parts.append(_Part(TIME, TIMES[word]))
         elif months := _places(word, MONTHS):
@@ -99,7 +114,26 @@ def _parts(night: str) -> list[_Part]:
             parts.append(_Part(WEEKDAY, *weekdays))
         else:
             parts.append(_Part(word))
-    return parts
+    kinds = [part.kind for part in parts]
+    if MONTH in kinds:
+        firsts = [kinds.index(kind) for kind in (MONTH, NUMBER) if kind in kinds]
+    else:
+        end = max((at + 2 for at, kind in enumerate(kinds[:-1]) if kind in WEEKS), default=0)
+        firsts = [at for at in range(end) if kinds[at] != WEEKDAY]
+    return [parts[at] for at in dict.fromkeys([*firsts, *range(len(parts))])]
+
+
+def _take_time(before: list[_Part], text: str) -> int | None:
+    """Remove the numbers before `am` or `pm` that are a time, and not the day as in `jan-5-pm`."""
+    kinds = [part.kind for part in before]
+    count = len(list(takewhile(NUMBER.__eq__, kinds[:-3:-1])))
+    if not {"date", WEEKDAY} & set(kinds) or MONTH in kinds:
+        touches = bool(re.search(r"(?i)\d[ap]m", text))
+        count = min(count, max(kinds.count(NUMBER) - 1, touches))
+    if not count:
+        return None
+    last = before.pop().place
+    return 100 * before.pop().place + last if count == 2 else last * (100 if last <= 12 else 1)
 
 
 def _places(word: str, names: str) -> list[int]:
