@@ -57,11 +57,13 @@ def test_an_earlier_release_s_addition_is_known_in_another_order_once_folded(sit
 
 
 @known("by its name, it may as well be a later night")
-def test_a_night_from_long_before_the_first_one_is_refused_without_a_year(site, tmp_path):
+@pytest.mark.parametrize("names", ["week-02 week-50", "full-7 delta-6", "2026-01-05-2 2026-01-05"])
+def test_a_late_night_is_refused_even_if_its_name_does_not_show_it(site, tmp_path, names):
+    newer, late = names.split()
     site.declare()
-    run_night(site, tmp_path, "week-02", [("ann", "a", 1)])
+    run_night(site, tmp_path, newer, [("ann", "a", 1)])
     with pytest.raises(Conflict):
-        run_night(site, tmp_path, "week-50", [("ann", "b", 1)])
+        run_night(site, tmp_path, late, [("ann", "b", 1)])
 
 
 @known("no site has a note of the overlap")
