@@ -16,6 +16,8 @@
 
 **What remains.** A file that is cut within its very last value lacks no user, and still loads. The site could say whether the stored value begins with the new one's digits. But that fails for any value that has changed, and would let a loader read stored values digit by digit. Lost lines of users who have other lines go unnoticed too.
 
+**What a review found.** One sample for all writes left a small write with no entries or one, so it was missed or refused by chance. Each write now has its own, which is sought in all lines of the others. And a file that was sorted by item had no user twice in the 2,000 lines that we looked at. Now its whole chunk counts.
+
 **Test.** `tests/inputs/test_lost_lines.py`, `test_rewrites.py` and `test_packed_fields.py`.
 
-**Cost.** With a doubt, the site reads the stored rows once. Folders with several of pandas' writes are read twice. A sound export with an empty part or an unended line needs `--trust-files` to drop a user, and so does an append that repeats most pairs. A loader can learn whether a range of hashes has rows.
+**Cost.** With a doubt, the site reads the stored rows once. Folders with several of pandas' writes are read three times. A sound export with an empty part or an unended line needs `--trust-files` to drop a user, and so does an append that repeats most pairs. A loader can learn whether a range of hashes has rows.

@@ -142,11 +142,12 @@ def test_names_and_titles_may_have_them(tmp_path):
     assert read(write(tmp_path, "a.csv", "user,item\n\u592a\u90ce\uff12,AKB\uff14\uff18\n"))
 
 
-def test_users_that_a_database_has_padded_are_refused():
-    frame = pd.DataFrame({"user": ["carmen", "ann   "], "item": "a"})
+@pytest.mark.parametrize("user", ["ann   ", "zoë  ", "    17"])
+def test_users_that_a_database_has_padded_are_refused(user):
+    frame = pd.DataFrame({"user": ["carmen", user, "guest"], "item": "a"})
     with pytest.raises(BadInput, match=r"row 2: .* padded"):
         read(frame)
-    assert "ann   " in read(frame, verbatim_ids=True)
+    assert user in read(frame, verbatim_ids=True)
 
 
 def test_a_partition_with_a_longer_value_is_no_copy(tmp_path):
@@ -154,6 +155,6 @@ def test_a_partition_with_a_longer_value_is_no_copy(tmp_path):
         (tmp_path / name).mkdir()
         write(tmp_path, f"{name}/a.csv", TEXT)
     assert read(tmp_path) == {"zoë": {"a": 6}}
-    (tmp_path / "event=replay").rename(tmp_path / "event=play - Kopie")
+    (tmp_path / "event=replay").rename(tmp_path / "event=play_bak")
     with pytest.raises(BadInput, match="one file and its copy"):
         read(tmp_path)

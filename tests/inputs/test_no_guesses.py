@@ -312,6 +312,7 @@ def test_an_erasure_needs_only_users(site, tmp_path, content):
         ("REQ-1,ann\n", {"header": False}, "--user-column"),
         ("case,product\n1,71\n", {}, "--user-column"),
         ("id,account_id,email\n71,1,a@b.org\n", {}, "--user-column"),
+        ("id,account_id,score\n71,1,5\n", {}, "--user-column"),
         ("nr,product\n1,71\n", {}, "--user-column"),
         ("u1,u2\n", {}, "--user-column"),
         ("1001\n1002,mail\n1003,web\n", {"user_column": "1", "header": False}, "line 1: .* data"),

@@ -69,6 +69,10 @@ def test_a_list_shows_in_a_file_with_one_line_for_each_user(tmp_path, items):
     "text",
     [
         "user,item\nann,shoe|red\nann,hat|blue\n",
+        pytest.param(
+            "user,item\n" + "".join(f"u{n},hat\n" for n in range(2500)) + "u1,a|b\nann,hat\n",
+            id="by item",
+        ),
         "user,item,plays\nann,shoe|red,2\n",
         'user,item\nann,"10,000 Maniacs"\nbo,"Earth, Wind & Fire"\n',
     ],

@@ -4,7 +4,8 @@ import pandas as pd
 import pytest
 
 from farspan.errors import BadInput
-from farspan.inputs import rewrites
+from farspan.inputs.options import ReadOptions
+from farspan.inputs.sources import open_sources
 from tests.inputs.support import read
 
 
@@ -18,8 +19,7 @@ def write(folder, users, plays=1, region="eu"):
     [([0], [0]), (range(900), range(800, -100, -1)), (range(300), range(3000))],
     ids=["corrected", "in another order", "grown"],
 )
-def test_an_export_that_was_written_again_is_refused(tmp_path, monkeypatch, first, second):
-    monkeypatch.setattr(rewrites, "SAMPLE", 500)
+def test_an_export_that_was_written_again_is_refused(tmp_path, first, second):
     write(tmp_path, first, 30)
     write(tmp_path, second, 3)
     with pytest.raises(BadInput, match=r"would count twice; .* --trust-files"):
@@ -33,3 +33,13 @@ def test_appended_lines_and_partitions_are_summed(tmp_path):
     write(tmp_path, range(100), region="us")
     rows = read(tmp_path)
     assert [rows[user]["jazz"] for user in ("0", "70", "169")] == [2, 3, 1]
+
+
+def test_a_small_write_is_judged_by_all_its_lines(tmp_path):
+    write(tmp_path, range(600_000))
+    for day in range(1, 20):  # each with a late line in the first folder
+        write(tmp_path, [day, -day, -100 - day], region=["eu", f"d{day}", f"d{day}"])
+    open_sources(tmp_path, ReadOptions())
+    write(tmp_path, [-1, -101], region="d1")
+    with pytest.raises(BadInput, match="would count twice"):
+        open_sources(tmp_path, ReadOptions())

@@ -143,7 +143,7 @@ def _may_be_rows(source: Source, entries: Entries) -> bool:
     """Whether a file may have each user's whole row on one line."""
     if not source.identity or source.syntax_given or len(source.roles) > 2:
         return False
-    return len((users := entries.keys[:SAMPLE]).unique()) == len(users)
+    return all(len(users.unique()) == len(users) for users in (entries.keys[:SAMPLE], entries.keys))
 
 
 def item_numbers(entries: Entries) -> NDArray[Any]:

@@ -20,7 +20,7 @@ from farspan.inputs.files import File, is_denial, locate
 from farspan.inputs.manifests import Manifest, check_listed, manifests_in
 from farspan.inputs.partitions import Partition, is_date, is_partition
 from farspan.inputs.roles import is_time, role_of
-from farspan.inputs.truncation import check_no_part_gone
+from farspan.inputs.truncation import part_gone
 from farspan.inputs.unfinished import SUCCESS
 
 DELTA_LOG = "_delta_log"
@@ -71,6 +71,7 @@ class Walker:
         self._names: dict[str, Collection[str]] = {}
         self._manifests: dict[str, list[Manifest]] = {}
         self._hidden: File | None = None  # passed over in this walk, though it may hold rows
+        self.doubts: set[str] = set()  # as in `Source`
         self.empty = ""  # says which folder has neither files nor a marker
         self._needs_markers = full  # or else its writer is seen to leave them
 
@@ -128,6 +129,7 @@ class Walker:
             names = self._names_in(folder)
             with _unless_denied():
                 unfinished.check_no_job(folder, names)
+                self.doubts.update(filter(None, [part_gone(folder, names)]))
             self._arriving[folder.url] = unfinished.arriving(names)
         return self._arriving[folder.url]
 
@@ -152,7 +154,8 @@ class Walker:
         elif kind == FileType.Directory:
             check_plain(place, listing)
             unfinished.check_finished(place, listing)
-            check_no_part_gone(place, listing)
+            if gone := part_gone(place, listing):
+                raise BadInput(f"{gone}; copy it again, or if it should not count, remove those")
             manifests = manifests_in(place, listing)
             for manifest in manifests:
                 del listing[manifest.file.path.name]

@@ -71,10 +71,10 @@ def _check_no_renamed_copies(sources: Sequence[Source]) -> None:
 
 
 def _adds_words(name: str, longer: str) -> bool:
-    """One that adds only a year or a date names another export, as does another partition."""
+    """A year or a date names another export. A copied partition ends in its words."""
     same = next((at for at, each in enumerate(name) if each != longer[at]), len(name))
     added = longer[same : same + len(longer) - len(name)]
-    in_partition = "=" in name[:same].rpartition("/")[2] and "/" in name[same:]
+    in_partition = "=" in name[:same].rpartition("/")[2] and name.find("/", same) > same
     if re.fullmatch(PERIOD, added) or (in_partition and re.fullmatch(r"[\w-]+", added)):
         return False
     return longer.endswith(name[same:]) and series_of(name) != series_of(longer)

@@ -16,55 +16,56 @@ from farspan.inputs.entries import Source
 from farspan.inputs.ids import Hashes, as_texts, hash_texts, scramble
 
 ARROW_PART = r"(?P<folder>.*/|)(?P<write>[\da-f]{32})-\d+\.parquet"
-SAMPLE = 2**17  # entries of all writes together
+SAMPLE = 256  # entries of each write
+
+Write = list[tuple[Source, int]]  # its files, each with the number of its folder
 
 
 def check_written_once(sources: Sequence[Source]) -> None:
-    """Raise BadInput if, in the folders that two writes share, one has most entries of the other.
+    """Raise BadInput if one write has most entries of another, in the same folders.
 
     Values do not count, since the second write may have corrected them.
     """
-    parts = [(name, each) for each in sources if (name := re.fullmatch(ARROW_PART, each.name))]
-    writes_in = Counter(folder for folder, _ in {name.groups() for name, _ in parts})
-    if not (parts := [(name, each) for name, each in parts if writes_in[name["folder"]] > 1]):
+    if not (writes := _sharing_folders(sources)):
         return
-    from scipy.sparse import csr_array
-
-    def counts(of: Hashes) -> csr_array:
-        return csr_array((np.ones(len(of)), (writes[at], np.unique(of, return_inverse=True)[1])))
-
-    _, folders = np.unique([name["folder"] for name, _ in parts], return_inverse=True)
-    ids, writes = np.unique([name["write"] for name, _ in parts], return_inverse=True)
-    hashes, at = _sample([each for _, each in parts], scramble(folders))
-    once = np.unique(hashes + scramble(writes[at]), return_index=True)[1]
-    hashes, at = hashes[once], at[once]
-    if not len(at):
-        return
-    entries, sizes = counts(hashes), counts(folders[at].astype(np.uint64))
-    mostly_in = 2 * (entries @ entries.T) > sizes @ sizes.sign().T
-    for one, other in zip(*mostly_in.nonzero(), strict=True):
-        if one != other:
-            example = next(each.name for name, each in parts if name["write"] == ids[one])
-            raise BadInput(
-                f"the write of {example} and that of the files {ids[other]}-*.parquet have mostly "
-                "the same users and items, so they may be one export that would count twice; "
-                "remove the older write's files, or if both should count, pass --trust-files"
-            )
+    samples = list(map(_sample, writes))
+    sizes = np.array(list(map(len, samples)))
+    sought, places = np.unique(np.concatenate(samples), return_inverse=True)
+    owners = np.arange(len(writes)).repeat(sizes)
+    for write in writes:
+        found = np.zeros(len(sought), bool)
+        for hashes in _entries(write) if len(sought) else ():
+            at = sought.searchsorted(hashes).clip(max=len(sought) - 1)
+            found[at[sought[at] == hashes]] = True
+        for other in np.flatnonzero(2 * np.bincount(owners, found[places], len(writes)) > sizes):
+            if writes[other] is not write:
+                raise BadInput(
+                    f"the write of {write[0][0].name} has most users and items of the write of "
+                    f"{writes[other][0][0].name}, so they may be one export that would count "
+                    "twice; remove the older write's files, or to sum both, pass --trust-files"
+                )
 
 
-def _sample(sources: Sequence[Source], salts: Hashes) -> Hashes:
-    """The entries' hashes up to one limit for all, and below them the position of their source."""
-    held, count, limit = [np.empty((2, 0), np.uint64)], 0, 2**64 - 1
-    for at, source in enumerate(sources):
-        for hashes in _hashes(source, salts[at]):
-            own = np.unique(hashes[hashes <= limit])
-            held.append(np.stack([own, np.full_like(own, at)]))
-            count += len(own)
-            while count > SAMPLE:
-                limit, sample = limit // 2, np.hstack(held)
-                held = [sample[:, sample[0] <= limit]]
-                count = held[0].shape[1]
-    return np.hstack(held)
+def _sharing_folders(sources: Sequence[Source]) -> list[Write]:
+    writes, folders = dict[str, Write](), dict[str, int]()
+    for source in sources:
+        if name := re.fullmatch(ARROW_PART, source.name):
+            folder = folders.setdefault(name["folder"], len(folders))
+            writes.setdefault(name["write"], []).append((source, folder))
+    counts = Counter(folder for write in writes.values() for folder in {at for _, at in write})
+    return [write for write in writes.values() if any(counts[at] > 1 for _, at in write)]
+
+
+def _sample(write: Write) -> Hashes:
+    least = np.empty(0, np.uint64)
+    for hashes in _entries(write):
+        least = np.union1d(least, hashes)[:SAMPLE].copy()
+    return least
+
+
+def _entries(write: Write) -> Iterator[Hashes]:
+    for source, folder in write:
+        yield from _hashes(source, scramble(np.array([folder]))[0])
 
 
 def _hashes(source: Source, salt: np.uint64) -> Iterator[Hashes]:

@@ -204,12 +204,12 @@ def user_column(
     if layout.numbered:
         return 0 if layout.numbered == 1 and "user" not in map(role_of, names) else None
     roles = {*map(role_of, names), *(r for r, asked in asked_columns(options).items() if asked)}
-    if "user" in roles and roles & {"item", "value"}:
-        return None
     named = [name for name in names if role_of(name) == "user"]
     plain = [name for name in named if same_column(name, "user")]
-    ids = [name for name in names if _may_be_an_id(name) or _is("id|key|pk", name)]
-    if len(plain) == 1 or (named and len({*named, *ids}) == 1):
+    bare = [name for name in names if _is("id|key|pk", name)]  # in a table of users, their own
+    if "user" in roles and roles & {"item", "value"} and (plain or not bare):
+        return None
+    if len(plain) == 1 or (named and len({*named, *bare, *filter(_may_be_an_id, names)}) == 1):
         return names.index((plain or named)[0])
     raise BadInput(
         f"{file} has the columns {list(names)!r:.300}, whose names do not settle which holds the "

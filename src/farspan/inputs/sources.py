@@ -85,7 +85,7 @@ def open_sources(
     options = UsersOnly(**msgspec.structs.asdict(options)) if users_only else options
     parts = list(flattened(data))
     walker = Walker((shown(part) for part in parts if isinstance(part, str | os.PathLike)), full)
-    shared: Shared = {"decimal_marks": {}, "table_versions": {}, "doubts": set()}
+    shared: Shared = {"decimal_marks": {}, "table_versions": {}, "doubts": walker.doubts}
     sources = [source for part in parts for source in _open(part, options, walker, shared)]
     check_no_rewrite([each.name for each in sources if each.identity])
     check_no_repeats(sources)

@@ -98,9 +98,14 @@ def first_damage(ids: pa.Array, role: str = "user") -> tuple[int, str] | None:
 
 
 def _padding(ids: pa.Array) -> tuple[int, str] | None:
-    """A database fills a CHAR(n) column's texts with spaces."""
-    first = pc.index(pc.ends_with(ids, " "), True).as_py()
-    if first < 0 or len(pc.utf8_length(ids).unique()) > 1:
+    """A database fills a CHAR(n) column's texts with spaces, to so many characters or bytes."""
+    padded = pc.or_(pc.starts_with(ids, " "), pc.ends_with(ids, " "))
+    if not padded.true_count:
+        return None
+    lengths = pc.utf8_length(ids), pc.binary_length(ids)
+    padded = pc.and_(padded, pc.or_(*(pc.equal(each, pc.max(each)) for each in lengths)))
+    has_twin = pc.is_in(pc.utf8_trim(ids, " "), ids)  # so the spaces tell two users apart
+    if (first := pc.index(pc.and_not(padded, has_twin), True).as_py()) < 0:
         return None
     return first, f"{ids[first].as_py()!a:.80} {PADDED}"
 

@@ -10,6 +10,8 @@ import zlib
 from collections.abc import Collection
 from itertools import islice
 
+from pyarrow.fs import FileType
+
 from farspan.errors import BadInput
 from farspan.inputs.files import File
 from farspan.inputs.unfinished import SUCCESS, series_of
@@ -39,39 +41,41 @@ def _has_its_checksums(file: File) -> bool:
     """Hadoop's `.NAME.crc` has one for each chunk. Their number and the last one give the end."""
     if (name := f".{file.path.name}.crc") not in file.beside:
         return False
-    with (file.parent / name).open() as sums, file.open() as raw:
+    if (fits := _fits(file, file.parent / name)) is False:
+        raise BadInput(
+            f"{file} does not end as its checksums in {name} say, so it is cut short or changed; "
+            f"copy it again, or if you have edited it, remove {name}"
+        )
+    return bool(fits)
+
+
+def _fits(file: File, checksums: File) -> bool | None:
+    """None if they are not Hadoop's."""
+    with checksums.open() as sums, file.open() as raw:
         head = sums.read(_CHECKSUMS_HEAD.size).ljust(_CHECKSUMS_HEAD.size, b"\0")
         signature, chunk_bytes = _CHECKSUMS_HEAD.unpack(head)
         if signature != b"crc\0" or chunk_bytes <= 0:
-            return False
+            return None
         chunks = -(-raw.size() // chunk_bytes)
         fits = sums.size() == _CHECKSUMS_HEAD.size + _CRC_BYTES * chunks
         if fits and chunks:
             raw.seek((chunks - 1) * chunk_bytes), sums.seek(sums.size() - _CRC_BYTES)
             fits = zlib.crc32(raw.read()) == int.from_bytes(sums.read())
-    if not fits:
-        raise BadInput(
-            f"{file} does not end as its checksums in {name} say, so it is cut short or changed; "
-            f"copy it again, or if you have edited it, remove {name}"
-        )
-    return True
+    return bool(fits)
 
 
-def check_no_part_gone(folder: File, listing: Collection[str]) -> None:
-    """Raise BadInput if checksums have outlived their file, and no other can be it, renamed."""
+def part_gone(folder: File, listing: Collection[str]) -> str | None:
+    """Says which checksums have outlived their file, unless that was renamed or compressed."""
     summed = {found[1] for name in listing if (found := re.fullmatch(r"\.([^._].*)\.crc", name))}
-    others = [name for name in listing if name not in summed and not name.startswith((".", "_"))]
-    gone = [
-        name
-        for name in sorted(summed.difference(listing))
-        if f"_{name}" not in listing
-        if (folder / f".{name}.crc").state().size_bytes > _CHECKSUMS_HEAD.size
-    ]
-    if len(gone) > len(others):
-        raise BadInput(
-            f"{folder} lacks {gone[0]}, though it has that file's checksums; copy it again, or if "
-            f"it should not count, remove .{gone[0]}.crc"
-        )
+    others = [name for name in listing if name not in summed and not name.startswith(".")]
+    for name in sorted(summed.difference(listing, (each.rpartition(".")[0] for each in others))):
+        sums = folder / f".{name}.crc"
+        files = (folder / each for each in others if (folder / each).type() == FileType.File)
+        if sums.state().size_bytes > _CHECKSUMS_HEAD.size and not any(
+            _fits(file, sums) for file in files
+        ):
+            return f"{folder} lacks {name}, though it has that file's checksums in .{name}.crc"
+    return None
 
 
 def check_unended(file: File, line: int) -> None:
