@@ -339,6 +339,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A node with a slow disk or network was never called slow](bug-slow-disks-and-networks.md)
 - [Two jobs around an erasure show the row's number of entries](bug-entries-show-an-erased-row-s-length.md)
 - [The total epsilon can pass 1,000 under the default limit](bug-total-epsilon-over-a-thousand.md)
+- [A site that lost a job's messages went on under a new policy](bug-policy-lost-with-a-job-s-messages.md)
 
 </details>
 

@@ -1,6 +1,7 @@
 """A job runs under one policy at each site."""
 
 import json
+import shutil
 import time
 
 import pytest
@@ -9,7 +10,8 @@ from farspan.errors import Refused
 from farspan.failpoints import Trap
 from farspan.sim.federation import Federation
 from farspan.specs import SolverSettings
-from tests.engine.harness import Run, split, tastes
+from tests.engine.harness import Run, same_bits, split, tastes
+from tests.support.waiting import until
 
 
 @pytest.fixture
@@ -22,9 +24,9 @@ def new_run(fed):
     return Run(fed, split(tastes(3000, 900), (0.5, 0.5)), 4)
 
 
-def change_policy(fed):
+def change_policy(fed, policy="private"):
     config = json.loads(fed.layout.config_file.read_text())
-    config["sites"]["b"]["policy"] = "private"
+    config["sites"]["b"]["policy"] = policy
     fed.layout.config_file.write_text(json.dumps(config))
 
 
@@ -53,3 +55,23 @@ def test_a_job_does_not_go_on_under_a_new_policy_but_the_next_one_runs(fed):
     fed.wait_ready()
     solution = run.fit(SolverSettings(rounds=3, max_privacy_cost=1)).manifest.solution
     assert solution.rounds == 3 and solution.quality.privacy_cost > 0
+
+
+@pytest.mark.parametrize("policy", ["open", "masked", "private"])
+def test_a_site_that_has_lost_a_job_s_messages_still_knows_its_policy(tmp_path, policy):
+    with Federation(tmp_path, ["a", "b", "c"], wan=None, threads=1) as fed:
+        run = Run(fed, split(tastes(3000, 900)), 4)
+        for node in fed.nodes("b"):
+            fed.arm("b", node, {"exposure.after_pay": Trap("pause", 8)})
+        job = run.submit()
+        until(lambda: any(fed.state("b", node).paused for node in fed.nodes("b")), 300)
+        change_policy(fed, policy)
+        fed.kill("b")
+        for node in fed.nodes("b"):
+            shutil.rmtree(fed.data_dir("b", node) / "messages", ignore_errors=True)
+        fed.start("b")
+        if policy == "private":
+            assert same_bits(run.wait(job), run.fit())
+        else:
+            with pytest.raises(Refused, match=r"site b.* another policy"):
+                run.wait(job)
