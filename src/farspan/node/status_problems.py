@@ -96,7 +96,9 @@ def _of_node(status: SiteStatus, node: NodeStatus) -> Iterator[Problem]:
         return Problem("warning", f"{status.site}/{node.node}", f"node {node.node} {cause}", advice)
 
     if node.slow:
-        advice = "Others do its work until it recovers. Check its machine's load, memory and heat."
+        advice = (
+            "Others do its work until it recovers. Check its load, memory, heat, disk and network."
+        )
         yield warning(f"is slow: it {node.slow}", advice)
     health = node.health
     if health is None:
