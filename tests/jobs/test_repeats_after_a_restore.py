@@ -8,7 +8,10 @@ import pytest
 from farspan import failpoints
 from farspan.client.rows import RowsClient
 from farspan.errors import Conflict
-from farspan.jobs.api import Resume
+from farspan.jobs.api import JobRequest, Resume
+from farspan.jobs.history_sync import HistorySync
+from farspan.jobs.renewal import RENEW
+from farspan.jobs.site import SiteServices
 from tests.jobs.stage import on_stage
 from tests.jobs.test_identity import client
 from tests.jobs.test_restores import noted
@@ -100,3 +103,27 @@ async def test_a_leap_at_the_last_rows_does_not_date_a_restore_late(stage):
     failpoints.arm(failpoints.Faults(levels={"clock.offset_s": 600}))
     await stage.lose("b")
     assert (await loss(stage)).since_us < lost_us
+
+
+@on_stage()
+async def test_a_wiped_home_renews_no_job_before_it_knows_of_its_loss(stage, monkeypatch):
+    asked, tell, await_check = asyncio.Event(), HistorySync._tell, SiteServices.await_check
+
+    async def held(*arguments):
+        await asked.wait()
+        await tell(*arguments)
+
+    async def noted(site):
+        if site.name == "a" and asyncio.current_task() is renewing:
+            asked.set()
+        await await_check(site)
+
+    renewing = asyncio.current_task()
+    await stage.commit("night")
+    monkeypatch.setattr(HistorySync, "_tell", held)
+    monkeypatch.setattr(SiteServices, "await_check", noted)
+    monkeypatch.setattr("farspan.jobs.site.SETTLING_S", 60)
+    await stage.lose("a")
+    border = stage.cluster["a"].services[await stage.cluster["a"].leader()].border
+    await eventually(lambda: border._gateway)
+    assert (await border.call("a", RENEW, ("next", JobRequest(model="m")), timeout_s=120)) == "next"

@@ -74,6 +74,7 @@ class Renewal:
     async def _renew_for(self, peer: str, asked: tuple[str, JobRequest]) -> str:
         first, request = asked
         await self._site.host.log.sync()
+        await self._site.settle()
         self._site.state.check_caught_up()
         if self._site.state.model(request.model).home != self._site.name:
             raise Conflict(f"site {peer} has another model named {request.model}")
