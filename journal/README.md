@@ -417,6 +417,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A restore forgot an erasure of the site's last second](bug-an-erasure-in-the-last-second.md)
 - [Replaced machines came back, and stopped every job](bug-old-machines-came-back.md)
 - [The audit ledger hid the gap that a restore leaves](bug-the-audit-ledger-hid-its-gap.md)
+- [A wiped home answered a renewal before it knew of its loss](bug-a-wiped-home-renewed.md)
 
 </details>
 

@@ -15,11 +15,24 @@ Every disk is then just as after a power cut at the snapshot's time. Refusing jo
 
 `site restore --in-place` is the evidence. `tests/known/test_sites.py` shows the case, and `tests/backup/test_recovery.py` the part that a backup notices.
 
-## A restore forgets the site's last second, and its time cut off
+## A restore forgets the erasures of a site's time cut off
 
-A load or erasure of that time was only ever on the lost disks. To have a trace elsewhere, the site would have to wait for another before it acknowledges.
-For a site that is cut off, that means erasing nobody. Waiting only while the link seems up narrows the second, but closes nothing, since a link can fail at any time.
+Such an erasure was only ever on the lost disks. To have a trace elsewhere, the site would have to wait for another before it acknowledges, and so erase nobody while it is cut off.
+This section once claimed the same for a connected site's last second. That was wrong, and [an erasure now waits](bug-an-erasure-in-the-last-second.md) for its note.
 A declared restore does stop all jobs, and the operator's records have the rest. Erasures of 0.4.0 and earlier have no digest of their keys, so no repeat could be recognised.
+
+Loads do not wait, and that is a choice, not a proof. It would put a round trip between sites into every batch. It would help only if whole machines go back, undeclared, to a snapshot after which nothing but that second's rows had changed.
+
+## Every site loses its disks, and the last jobs' exposure is refunded
+
+The backups are the same whether or not a job followed them. One job may ask for any allowance up to the limit, so the only charge that never refunds is the whole budget.
+That would refuse every job after each such restore, until the admins renew the budget, which refunds far more. A charge for each night that has passed would be a guess that is too high or too low.
+So the total epsilon is marked as incomplete. `tests/known/test_restores.py` shows this case and the last.
+
+## A deletion that waits for a site frees no disk
+
+The absent site may have a model on the dataset, and then refuses. The admin may also withdraw. In both cases every row must still be there, and the waiting site cannot know that neither will happen.
+Erasures and `rows expire` work meanwhile, and retiring the absent site ends the wait.
 
 ## More disks are lost than there are copies
 
@@ -32,6 +45,7 @@ Asking another site first would make every election depend on the links between 
 
 That is also what setting wrong clocks right looks like, and a window must then drop its old days. Any time limit only moves the case.
 Deleting only once newer days have rows would need no clock, but an idle dataset would then keep its users' days for ever.
+The monotonic clocks show that there was a jump, but not which side of it was right.
 
 ## A node that is cut off serves a deleted model, and misses a revocation
 

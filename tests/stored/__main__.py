@@ -29,21 +29,23 @@ from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
 from farspan.sitelog.machine import COMPACT_RECORDS
 from farspan.specs import ModelSpec, Weighting
+from tests.stored import recovery
 from tests.stored.survey import (
     DATASET,
     DATED,
     HISTORY,
+    KEPT,
     LINES,
     LOADED,
     SITES,
     WINDOWED,
     add_to_shared_day,
+    anonymous,
     load_history,
     survey,
 )
 
 ITEMS = ["007", "naïve", *(f"track {number}" for number in range(22))]
-KEPT = ("node.json", "sitelog", "rows", "versions", "audit")  # the rest is cache
 PATIENCE_S = 300
 WINDOW_DAYS = 3
 DAY_ROWS = 30
@@ -217,10 +219,6 @@ def live(federation):
     }
 
 
-def anonymous(member):
-    return member.replace(uid=0, gid=0, uname="", gname="", mtime=0, deep=False)
-
-
 def main():
     (release,) = sys.argv[1:] or [metadata.version("farspan")]
     archive = Path(__file__).with_name(f"{release}.tar.xz")
@@ -237,6 +235,7 @@ def main():
             for path in [folder / "expected.json", *kept]:
                 tar.add(path, path.relative_to(folder), filter=anonymous)
     print(f"wrote {archive.name}, {archive.stat().st_size:,} bytes")
+    recovery.main(release)
 
 
 if __name__ == "__main__":

@@ -9,12 +9,17 @@ from farspan import Client
 from farspan.client.operator import OperatorClient
 
 SITES = ("east", "west")
+KEPT = ("node.json", "sitelog", "rows", "versions", "audit")  # the rest is cache
 DATASET = "plays"
 WINDOWED = "recent"  # a dataset and its model, which the first release lacks
 LOADED = "loaded"  # a dataset that `ingest` filled, from 0.2.0 on
 LINES = {"user": ["ann", "bo", "bo"], "item": ["a", "a", "late"], "value": [1, 2, 3]}
 DATED = "dated"
 HISTORY = "history"  # a dataset, its load and its label, from 0.8.0 on
+
+
+def anonymous(member):
+    return member.replace(uid=0, gid=0, uname="", gname="", mtime=0, deep=False)
 
 
 def load_history(client, today, value, **options):
