@@ -9,6 +9,7 @@ import argparse
 import csv
 import json
 import os
+import secrets
 import signal
 import subprocess
 import sys
@@ -210,6 +211,8 @@ class Nights:
             assert "not yet" in self.farspan("chennai", "rows", "loads", "plays")
 
     def _change_rows(self, verb, *words):
+        if verb == "erase":  # only its id tells a replayed erasure from a new request
+            words += "--id", f"request-{secrets.token_hex(4)}"
         self._since_backup.append(["rows", verb, "plays", *words])
         self.farspan("chennai", *self._since_backup[-1])
 
