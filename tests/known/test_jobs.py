@@ -1,6 +1,7 @@
 """Open bugs of planning jobs, and of full disks."""
 
 from farspan import failpoints
+from farspan.rows.batch import Batch
 from tests.known.test_sites import known
 from tests.rows.support import load
 from tests.rows.test_disks import at_a_site  # noqa: F401
@@ -21,13 +22,13 @@ def test_the_plans_of_recorded_jobs_are_within_a_quarter_of_their_times(monkeypa
                 assert 0.75 <= case_of(run.shape, case.expected.warm).seconds() / job.wall_s <= 1.25
 
 
-@known("a node without a leader gives up all of its reserve")
-def test_a_site_that_restarts_on_full_disks_keeps_room_for_an_erasure(at_a_site):  # noqa: F811
+@known("an erasure gets all of the reserve, and routine writes then share it")
+def test_a_site_that_stays_full_keeps_room_for_a_second_erasure(at_a_site):  # noqa: F811
     @at_a_site
     async def story(site, rows):
         reserves = [site.data_dir(node) / "reserve" for node in site.nodes]
         await load(rows, 1, op="replace")
         await eventually(lambda: all(each.exists() and each.stat().st_size for each in reserves))
         failpoints.arm(failpoints.Faults(levels={"disk.full": 1}))
-        await site.restart(*site.nodes)
+        await rows.put("d", "erasure", Batch.erasing(["user-1"]))
         assert all(each.stat().st_size for each in reserves)

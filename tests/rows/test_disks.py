@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import os
 from datetime import timedelta
 from pathlib import Path
 
@@ -18,7 +19,6 @@ from farspan.rows.storage.repair import Repairer
 from farspan.rows.storage.reserve import Reserves
 from farspan.rows.storage.store import Whole
 from farspan.rows.writing.intake import Kept
-from farspan.sitelog.core import Core
 from tests.rows.support import (
     destroy,
     expected_rows,
@@ -157,6 +157,7 @@ def test_a_site_that_restarts_on_full_disks_takes_an_erasure(at_a_site):
 def test_routine_writes_leave_half_of_the_reserve_to_an_erasure(at_a_site, monkeypatch, stuck):
     monkeypatch.setattr(Reserves, "fit_to", lambda *_: None)
     monkeypatch.setattr("farspan.rows.storage.reserve.STUCK_S", 0 if stuck else 3600)
+    monkeypatch.setattr("farspan.rows.storage.reserve.DEAF_LOOKS", 60)
 
     @at_a_site
     async def story(site, rows):
@@ -166,7 +167,6 @@ def test_routine_writes_leave_half_of_the_reserve_to_an_erasure(at_a_site, monke
         await load(rows, 1, op="replace")
         await eventually(lambda: held_bytes() == {LEAST_RESERVE_BYTES})
         await site.settled()
-        monkeypatch.setattr(Core, "patience_s", 3600)  # so that a busy machine keeps its leader
         failpoints.arm(Faults(levels={"disk.full": 1}))
         if not stuck:
             await rows.store.reserves.release_where_full(routine=True)
@@ -175,6 +175,27 @@ def test_routine_writes_leave_half_of_the_reserve_to_an_erasure(at_a_site, monke
         assert held_bytes() == {LEAST_RESERVE_BYTES // 2}
         await rows.put("d", "erasure", Batch.erasing(["user-1"]))
         await eventually(lambda: held_bytes() == {0})
+
+
+@pytest.mark.parametrize("used_up", [False, True])
+def test_a_restart_takes_the_reserve_s_second_half_only_if_the_first_is_used_up(
+    at_a_site, monkeypatch, used_up
+):
+    monkeypatch.setattr(Reserves, "fit_to", lambda *_: None)
+    monkeypatch.setattr("farspan.rows.storage.reserve.DEAF_LOOKS", 1 if used_up else 60)
+
+    @at_a_site
+    async def story(site, rows):
+        reserves = [reserve_of(site.data_dir(node)) for node in site.nodes]
+        await load(rows, 1, op="replace")
+        await eventually(lambda: all(r._held_bytes() == LEAST_RESERVE_BYTES for r in reserves))
+        await asyncio.gather(*map(site.stop, site.nodes))
+        failpoints.arm(Faults(levels={"disk.full": 1}))
+        for reserve in reserves * used_up:
+            os.truncate(reserve._path, LEAST_RESERVE_BYTES // 2)
+        await site.restart(*site.nodes)
+        assert {r._held_bytes() for r in reserves} == {0 if used_up else LEAST_RESERVE_BYTES // 2}
+        await site.services["n0"].put("d", "erasure", Batch.erasing(["user-1"]))
 
 
 @pytest.mark.parametrize("epoch", [0, 700], ids=["old disk", "lost past"])

@@ -245,6 +245,11 @@ class SiteLog:
         return [node for node in heard if node not in hung]
 
     @property
+    def fails_to_write(self) -> bool:
+        """Whether this node's last write to its copy of the log failed."""
+        return self._replica.core.journal.failing
+
+    @property
     def left_for_its_disk(self) -> bool:
         """Whether the site goes on without this node, because its disk hangs."""
         return self.info.disk_hangs and self._node in self._few_hung(self._heard())

@@ -14,6 +14,7 @@ SHARE = 1 / 16  # of a node's rows
 TIMEOUT_S = 1.0
 STARTING_S = 2.0  # a node that cannot join its site's log does not even hear of an erasure
 STUCK_S = 60.0
+DEAF_LOOKS = 5  # if half of the reserve has not got a node into its site's log by then, all goes
 
 RELEASE: Method[None, bool | None] = Method(
     "rows.release_reserve", None, bool | None
@@ -29,7 +30,7 @@ class Reserves:
         self._host = host
         self._own = reserve_of(host.config.data_dir)
         host.rpc.serve(RELEASE, lambda _: host.io(self._own.release_if_full))
-        host.rpc.serve(LEND, lambda _: host.io(self._own.release_if_full, self._kept_bytes()))
+        host.rpc.serve(LEND, lambda _: host.io(self._lend))
         host.keep_running("rows.reserve", self._release_while_stuck)
 
     def fit_to(self, stored_bytes: int, largest_file_bytes: int) -> None:
@@ -72,18 +73,17 @@ class Reserves:
 
     async def _release_while_stuck(self) -> None:
         """A site without a working log cannot find out what it may delete."""
-        log, well_s = self._host.log, time.monotonic()
+        log, well_s, deaf_looks = self._host.log, time.monotonic(), 0
         while True:
             await asyncio.sleep(TIMEOUT_S)
             if log.caught_up and not log.trouble():
-                well_s = time.monotonic()
+                well_s, deaf_looks = time.monotonic(), 0
             elif time.monotonic() > well_s + (STUCK_S if log.caught_up else STARTING_S):
-                await self._host.io(self._own.release_if_full, self._kept_bytes())
+                deaf = log.fails_to_write and not (log.caught_up and log.leader)
+                deaf_looks = deaf_looks + 1 if deaf else 0
+                release = self._own.release_if_full if deaf_looks > DEAF_LOOKS else self._lend
+                await self._host.io(release)
 
-    def _kept_bytes(self) -> int:
-        """Routine entries would use up any room, so half waits for a request that frees some.
-
-        A node without a leader may never hear of one.
-        """
-        log = self._host.log
-        return self._own.wanted_bytes // 2 if log.caught_up and log.leader else 0
+    def _lend(self) -> None:
+        """Routine entries would use up any room, so half waits for a request that frees some."""
+        self._own.release_if_full(kept_bytes=self._own.wanted_bytes // 2)
