@@ -19,7 +19,7 @@ LONGEST = """
     node/test_status scenarios/test_why node/test_deployment jobs/test_site_changes
     privacy/test_answers kernels/test_other_cpus algorithm/test_messages border/test_faults
     scores/test_faults scores/test_export page/test_waits page/test_site page/test_rounds
-    scenarios/test_zones scenarios/test_third_copy rows/test_zones
+    scenarios/test_zones scenarios/test_third_copy rows/test_zones engine/test_slow_devices
 """.split()  # noqa: SIM905
 
 
