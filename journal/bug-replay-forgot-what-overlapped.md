@@ -22,6 +22,9 @@ no addition with older rows, so that they can still be told apart.
 **Test.** `tests/jobs/test_replayed_full_loads.py`.
 
 **Cost.** A full load that was overlapped sends each other site 18 bytes for each of the last 4,000 notes. A replayed
-full load that would drop replayed rows exits with 75 while no other site answers. As with erasures, there is no note
-from the last second, from a time when the site was cut off, or from an earlier release, nor if the sites that answer
+full load that would drop replayed rows exits with 75 until all other sites answer, or one that has kept its past. As with erasures, there is no note
+from the last second, from a time when the site was cut off, or from an earlier release, nor if all sites
 have lost theirs.
+
+**A gap.** My first version took any answer. An independent review restored the answering site too, while the one with the
+note was down, and the rows were dropped.

@@ -72,7 +72,7 @@ class Loader:
 
         def has_heard(site):
             jobs = self.stage.services(site).jobs
-            return jobs.overlaps._table.state and jobs.erasures._table.state.slots_of.get("b")
+            return jobs.overlaps._table.state and jobs.erasures._table.state.told_under.get("b")
 
         await eventually(lambda: all(map(has_heard, "ac")), 60)
         await lose(self.stage)
@@ -134,5 +134,23 @@ async def test_a_site_that_refuses_the_question_stops_no_replay(stage, monkeypat
     await stage.start("a")
     await loader.lose_all_since_the_backup()
     await asyncio.to_thread(loader.add, 1)
+    await asyncio.to_thread(insist, "the replay", loader.export)
+    assert await loader.rows() == rows
+
+
+@on_stage()
+async def test_a_site_that_went_back_too_does_not_answer_for_one_that_is_down(stage):
+    await (loader := Loader(stage, "named")).declare()
+    await stage.commit("j")
+    await asyncio.to_thread(loader.export, meanwhile=[1])
+    rows = await loader.rows()
+    await loader.lose_all_since_the_backup()
+    await stage.lose("c")
+    await eventually(lambda: stage.table("b").history.heard_from("c").losses, 60)
+    await stage.stop("a")
+    await asyncio.to_thread(loader.add, 1)
+    with pytest.raises(NotReady, match="only the other sites know"):
+        await asyncio.to_thread(loader.export)
+    await stage.start("a")
     await asyncio.to_thread(insist, "the replay", loader.export)
     assert await loader.rows() == rows

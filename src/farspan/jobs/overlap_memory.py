@@ -62,6 +62,7 @@ class OverlapMemory:
         return await site.host.io(lambda: list(filter(is_noted, possible)))
 
     async def _gather(self, _request: None) -> Recalled:
+        """From all other sites, or at least from one that has kept its past."""
         site, known, answered = self._site, Recalled(), []
 
         async def ask(peer: str) -> None:
@@ -72,13 +73,19 @@ class OverlapMemory:
                 answered.append(peer)
 
         await together(map(ask, site.peers))
-        if not answered:
+        silent = [peer for peer in site.peers if peer not in answered]
+        if silent and not any(map(self._has_kept_its_past, answered)):
             raise NotReady(
                 "this full load would drop rows that were replayed before it, and only the other "
                 "sites know whether those were first saved while it was open; run it again once "
-                f"site {site.name} reaches one of them"
+                f"site {site.name} reaches site {', '.join(silent)}"
             )
         return known
+
+    def _has_kept_its_past(self, peer: str) -> bool:
+        state = self._site.state
+        went_back = any(loss.went_back for loss in state.history.heard_from(peer).losses)
+        return not went_back and peer not in [*state.unasked, *state.recovery.recovering]
 
     async def _hear(self, peer: str, notes: Notes) -> None:
         await self._table.propose((peer, notes))
