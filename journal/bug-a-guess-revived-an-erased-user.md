@@ -10,11 +10,12 @@
 | came when every site had lost the readmission | Steps come in their old order. |
 | was its key's only one, and no site had a note of the readmission | A readmission answers an earlier erasure. |
 | came before another site noticed the loss, and the nodes then restarted | The site came back at its last start. |
+| was repeated after a second restore, and had a note, which the readmission lacked (an independent test found this in our first fix) | Steps without notes are the latest. |
 | came after `site resume`, where the readmission had been given up, or repeated under another id | After resuming, every unknown id is a new request. |
 
 **Cause.** Each guess let a replay without evidence run through. But that replay and the harmful history are the same messages, so no rule can accept one and refuse the other.
 
-**Fix.** A readmission overrules an erasure only with evidence that the erasure is older: it is in the backup, a note has its id in an earlier place, or the operator says `--after`.
+**Fix.** A readmission overrules an erasure only with evidence that the erasure is older: it is in the backup, the notes of both show that, or the operator says `--after`.
 The code that matched erasures without ids to lost ones is gone. The notes of earlier recoveries now also recognise a late repeat.
 
 **Why a refusal.** We could accept the readmission and keep the user out. But if the erasure was a repeat, the replayed loads would then drop that user's rows for good. At a refusal, nothing is lost yet.

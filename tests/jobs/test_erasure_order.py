@@ -189,6 +189,16 @@ def test_no_replay_however_careless_overrules_a_new_erasure(ids):
         assert barred(marks_of(new), site.bars, date.max).all(), seed
 
 
+def test_an_erasure_s_note_does_not_make_it_older_than_a_readmission_without_one():
+    site = Site()
+    site.send("new", KEYS[:1], None)
+    notes, site.bars = notes_of(site.bars), []
+    site.recall("witness", notes)
+    site.send("new", KEYS[:1], None)
+    with pytest.raises(Conflict, match="before or after erasure new;"):
+        site.send("back", KEYS[:1], DAYS[0])
+
+
 def test_telling_drops_no_note_and_moves_only_those_that_are_out_of_order():
     kept = [b"old", b"lost", b"new"]
     assert woven(kept, b"", [b"old", b"new"]) == kept

@@ -69,13 +69,14 @@ async def test_a_readmission_must_be_repeated_in_its_place(stage):
     await rows.readmit("d", ["u"], DAY, "back")
     await rows.erase("d", ["u", "v"], batch_id="again")
     await told(stage, 3)
-    for _ in range(2):  # what it then sends in the wrong order must not be remembered as right
+    for before in "its repeat;", "d:":  # what it sends in the wrong order must not become right
         await lose(stage)
         await rows.erase("d", ["u"])
         await rows.erase("d", ["u", "v"], batch_id="again")
-        with pytest.raises(Conflict, match=f"(d:|repeat;) readmission back of 1 key from {DAY}"):
+        with pytest.raises(Conflict, match=f"{before} readmission back of 1 key from {DAY}"):
             await resume(stage)
         assert (await rows.readmit("d", ["u"], DAY)).overruled == 1
+        await eventually(lambda: len(remembered(stage, "a")) > 3)  # the erasure without an id
     await resume(stage)
     assert (await stage.put("b", "u", as_of=DAY)).erased_rows == 1
 

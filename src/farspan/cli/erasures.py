@@ -70,6 +70,11 @@ def erase(
             )
     lines = [[name, *_line(erasure)] for name, erasure in found.items()]
     show(found if all_datasets else found[words[0]], as_json, table(["dataset", *HEADER], lines))
+    for name in (name for name, receipt in receipts.items() if not receipt.index):
+        note(
+            f"nothing has changed, since a deleted dataset {name} took this very erasure; "
+            "if the keys were readmitted and this is a new request, give it another --id"
+        )
     if all(receipt.found == 0 for receipt in receipts.values()):
         note(f"none of the keys had a row at site {client.site}; check their spelling and the site")
 
@@ -180,7 +185,8 @@ def _follow(client: "RowsClient", receipt: "Receipt", give_up_s: float) -> "Eras
 
 def _line(erasure: "Erasure") -> list[object]:
     found = "not counted" if erasure.found is None else erasure.found
-    return [erasure.batch_id, erasure.rows, found, when(erasure.deadline_us), _state(erasure)]
+    deadline = when(erasure.deadline_us) if erasure.deadline_us else "not kept"
+    return [erasure.batch_id, erasure.rows, found, deadline, _state(erasure)]
 
 
 def _state(erasure: "Erasure") -> str:

@@ -206,8 +206,8 @@ class Replay:
     def order_of(self, readmission_id: str, digest: str, since_us: int) -> Order:
         """Of a readmission, at a site that came back at that time."""
         if not self.knows(digest):
-            unplaced = (bar for _, _, bar in self._loose if bar.time_us > since_us)
-            return Order([Rival(bar, "either") for bar in unplaced])
+            erasures = (bar for _, _, bar in self._sent if not bar.from_day)
+            return Order([Rival(bar, "either") for bar in erasures if bar.time_us > since_us])
         at = self._last[digest[:_DIGEST_LENGTH]]
         request = readmission_id[:_ID_LENGTH], self._notes[at].digest
         named = [place for place, note in enumerate(self._notes) if note.request == request]
