@@ -1,7 +1,4 @@
-"""Eventful private nights commit on real nodes, under the default limits.
-
-The later nights, on which items are withdrawn, are in known/test_withdrawn_items.py.
-"""
+"""Eventful private nights commit on real nodes, under the default limits."""
 
 import subprocess
 import sys
@@ -20,3 +17,8 @@ def test_every_night_commits_is_read_at_every_site_and_agrees_with_exact_pca():
     done = nights("--rehearse", "--nights", "11")
     assert done.returncode == 0, done.stdout + done.stderr
     assert done.stdout.count(", +0 rows") == 12, done.stdout
+
+
+def test_no_night_is_refused_after_popular_items_are_withdrawn():
+    done = nights("--in-process")
+    assert done.returncode == 0 and "and 0 were refused" in done.stdout, done.stdout + done.stderr

@@ -153,7 +153,7 @@ class Quality(Struct, frozen=True, kw_only=True):
     variance_error: float | None = None  # private: the most that one may be off, relatively
     total_variance_error: float | None = None  # the same, of the total variance
     mean_noise: float | None = None  # private: the deviation of an item's mean, with any bias
-    unseen_cost: float | None = None  # private: what a crowd that noise hides may cost on top
+    unseen_cost: float | None = None  # private: what the job could not rule out, on top
     shield_entries: int = 0  # these two are only set in versions of release 0.1.0
     shield_cost: float = 0.0
 
@@ -178,6 +178,9 @@ class Privacy(Struct, frozen=True, kw_only=True):
     delta: float
     mu_squared: float  # which adds up over jobs; see `accountant`
     mass_noise: float | None = None  # for the next night: the deviation of an item's mass, per row
+    distance_bound: float | None = None  # rows further from the centre were then moved towards it
+    centre: list[tuple[int, float]] = []  # its columns that are not zero, and their values
+    has_far_rows: bool = False  # for the next night: whether such rows have added much to the cost
 
     def __str__(self) -> str:
         return (

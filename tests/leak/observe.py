@@ -102,7 +102,7 @@ class Watcher:
             for owner, name, wrap, spy in [
                 (release.Outlet, "release", awaiting, self._on_release),
                 (passes, "product", awaiting, self._on_pass),
-                (scouts, "_fans", awaiting, self._on_fans),
+                (scouts, "fans_of", awaiting, self._on_fans),
                 (gram, "ritz", awaiting, self._on_gram),
                 (price, "_products", awaiting, self._on_residuals),
                 (lookout.Probes, "outside", awaiting, self._on_outside),

@@ -32,3 +32,8 @@ def nights(monkeypatch):
 def test_the_bound_costs_ordinary_rows_little(nights, unit):
     for verdict in nights(unit, [1, 1.2]):
         assert "dear_bound" not in verdict.faults, verdict
+
+
+def test_the_bound_follows_values_that_grow(nights):
+    for verdict in nights("picks", [1, 1.5, 2, 2.5, 3]):
+        assert "dear_bound" not in verdict.faults, verdict

@@ -10,7 +10,7 @@ from farspan.algorithm.layout import Layout
 from farspan.algorithm.privacy import price
 from farspan.algorithm.privacy.strips import Strips
 from farspan.errors import Refused
-from farspan.report.exact import bounded
+from farspan.report.exact import bounded, clipped
 from farspan.sim.inprocess import fit
 from farspan.specs import Allowance
 from tests.algorithm import sweep
@@ -58,11 +58,20 @@ def test_one_such_value_is_priced_by_a_first_job_and_by_its_nights(secret):
         assert excess(sites, result) <= 0
 
 
-def test_a_first_job_rules_such_a_value_out_and_a_night_allows_for_a_new_one():
+@pytest.mark.parametrize("secret", range(3))
+def test_a_first_job_rules_such_a_value_out_and_a_night_clips_a_new_one(secret):
     before, sites = (thirds(beside(with_years(baskets()), plays(fans, 500))) for fans in (0, 1))
-    night = private(sites, 4, first := private(before, 4))
-    assert first.solution.quality.unseen_cost < 0.01 and first.solution.quality.mean_noise < 0.01
-    assert excess(sites, night) <= night.solution.quality.unseen_cost
+    night = private(sites, 4, first := private(before, 4), secret=secret)
+    for quality in first.solution.quality, night.solution.quality:
+        assert quality.privacy_cost + quality.unseen_cost < 0.01
+    assert first.solution.quality.mean_noise < 0.01
+    rows, solution = clipped(sites, night.solution.privacy), night.solution
+    assert abs(sp.vstack(rows) - sp.vstack(sites)).max(axis=1).toarray().round(6).nonzero()[0] == [
+        0
+    ]
+    worst, _, of_total = errors(rows, night)
+    assert excess(rows, night) <= 0 and worst <= solution.quality.variance_error
+    assert of_total <= solution.quality.total_variance_error
 
 
 def has_false_variances(secret):
@@ -131,7 +140,6 @@ def clubs(fading):
     ids=["at once", "at once without spare", "slowly without spare"],
 )
 def test_nights_find_or_price_a_steady_taste_that_outlasts_the_leaders(shares, allowance):
-    """tests/known has the slow fade with searches, which passes through a near tie."""
     result = private(clubs(1), 2)
     for sites in map(clubs, shares):
         assert excess(sites, result := private(sites, 2, result, allowance=allowance)) <= 0

@@ -69,25 +69,11 @@ def test_a_first_job_prices_a_crowd(count):
     assert excess(sites, private(sites, K, row_bound=HIGH_BOUND)) <= 0
 
 
-@pytest.fixture
-def crowds_alone(monkeypatch):
-    """Leaves creeping trends out of `unseen_cost`."""
-    monkeypatch.setattr(crowd.Room, "_crept", lambda _, is_measured: 0.0)
-
-
-@pytest.mark.usefixtures("crowds_alone")
 @pytest.mark.parametrize("secret", range(3))
 def test_a_quiet_night_rules_a_crowd_out_and_is_not_refused(secret):
     sites, parent = beside_a_high_bound()
     quality = private(sites, K, parent, row_bound=HIGH_BOUND, secret=secret).solution.quality
     assert quality.privacy_cost + quality.unseen_cost < MAX_PRIVACY_COST
-
-
-@pytest.mark.parametrize("secret", range(3))
-def test_a_quiet_night_allows_only_a_few_percent_for_a_creeping_trend(secret):
-    sites, parent = beside_a_high_bound()
-    quality = private(sites, K, parent, row_bound=HIGH_BOUND, secret=secret).solution.quality
-    assert quality.privacy_cost < MAX_PRIVACY_COST and quality.unseen_cost < 0.05
 
 
 def test_a_night_that_cannot_afford_to_rule_out_a_crowd_says_what_one_may_cost():
@@ -97,7 +83,6 @@ def test_a_night_that_cannot_afford_to_rule_out_a_crowd_says_what_one_may_cost()
     assert excess(sites, night) <= quality.unseen_cost and quality.exposure <= little.most
 
 
-@pytest.mark.usefixtures("crowds_alone")
 def test_a_night_spends_nothing_on_a_crowd_that_could_not_matter(monkeypatch):
     sites = [sp.vstack([x, x], "csr") for x in beside_a_high_bound()[0]]
     parent = private(sites, K, row_bound=ROW_BOUND)

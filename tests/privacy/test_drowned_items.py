@@ -39,7 +39,7 @@ def test_items_of_a_few_rows_stay_unresolved_under_a_strict_epsilon():
         published = result.reliability > 0
         assert published[counts < 20].mean() < 0.005 and published[counts > 100].sum() >= 5
         true = counts[published].sum() / counts.sum()
-        assert result.solution.quality.resolved_entries == pytest.approx(true, abs=0.25)
+        assert result.solution.quality.resolved_entries in (None, pytest.approx(true, abs=0.05))
 
 
 @pytest.mark.parametrize(("secret", "jobs"), [(1, 5), (26, 5), (40, 5), (52, 3)])

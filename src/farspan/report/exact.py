@@ -12,6 +12,8 @@ import scipy.linalg
 import scipy.sparse
 from numpy.typing import NDArray
 
+from farspan.specs import Privacy
+
 Array = NDArray[np.float64]
 
 _DENSE_SIZE = 600  # up to here a dense eigensolver is the faster one
@@ -50,6 +52,21 @@ def bounded(matrices: Sequence[Any], row_bound: float | None) -> Sequence[Any]:
         lengths = np.sqrt(rows.power(2).sum(axis=1))
         rows.data *= np.repeat(row_bound / lengths.clip(row_bound), np.diff(rows.indptr))
     return parts
+
+
+def clipped(matrices: Sequence[Any], privacy: Privacy | None) -> Sequence[Any]:
+    """`bounded`, and then with no row further from the centre than a job's distance bound."""
+    parts = bounded(matrices, privacy.row_bound if privacy else None)
+    if not privacy or not privacy.distance_bound:
+        return parts
+    centre = np.zeros((1, parts[0].shape[1]))
+    for column, value in privacy.centre:
+        centre[0, column] = value
+    centres = [scipy.sparse.csr_array(centre)[np.zeros(rows.shape[0], int)] for rows in parts]
+    offsets = [rows - own for rows, own in zip(parts, centres, strict=True)]
+    return [
+        a + own for a, own in zip(bounded(offsets, privacy.distance_bound), centres, strict=True)
+    ]
 
 
 class Pooled:

@@ -278,7 +278,8 @@ class Lines:
             work = partial(measure, weights, await rows.matrix.r(shard))
             return [await rows.matrix.walk(rows.tiles, shard, work)]
 
-        self.sizes = stored(Parts(rows.site, "sizes of tiles", rows.shard_holders, of_shard), 8)
+        name = f"sizes of tiles of {rows.matrix.name}"
+        self.sizes = stored(Parts(rows.site, name, rows.shard_holders, of_shard), 8)
         """As by `row_sizes`."""
 
     @staticmethod

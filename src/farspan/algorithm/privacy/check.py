@@ -1,82 +1,164 @@
-"""Checks a finished result on tonight's rows, for what the solver and its price cannot see.
+"""Checks a finished result on tonight's rows, and alone fills its `Quality`.
 
-Those scale some rows down: rows with a large value in an item that has no line, and rows that lie
-further from the mean than a histogram shows. In a narrow table they look at nothing outside their
-directions. Call what they leave out of a row its *hidden part*.
-
-Exact PCA can gain no more from the hidden parts than their squares outside the components. The
-check releases that sum, and assumes no bound on a row but the row bound. If the sum stands out of
-its noise, the parts' Gram matrix shows how much of it lies along one direction.
+The cost has three parts: the `price` of the components' residuals, what a fresh `search` finds
+outside them, and the rows' `hidden` parts. Each also tells what its own noise may have kept from
+it. The largest of those is the unseen cost, which counts against the job's limit too.
 journal/checking-the-result.md has the reasons, and what the check cannot see.
 """
 
 import math
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
-from farspan.accountant import FIRST_BREADTH
-from farspan.algorithm.privacy import bounded
-from farspan.algorithm.privacy.crowd import Spectrum
-from farspan.algorithm.privacy.lookout import PROBES, Probes, Sketch, released_grams
+from farspan.algorithm.privacy import bounded, crowd, forecast, hidden, search
+from farspan.algorithm.privacy.estimate import Estimate
+from farspan.algorithm.privacy.lookout import Probes
+from farspan.algorithm.privacy.outside import Outside
 from farspan.algorithm.privacy.passes import Frame
+from farspan.algorithm.privacy.price import Price
+from farspan.algorithm.privacy.scouts import Scouts, Watch
 from farspan.algorithm.privacy.strips import Strips
-from farspan.arrays import Array, reciprocal
+from farspan.algorithm.privacy.variances import Variances
+from farspan.arrays import Array
 from farspan.dataflow.blocks import Block, mapped
-from farspan.specs import COST_FACTOR, COST_SLACK, MAX_PRIVACY_COST
+from farspan.specs import MAX_PRIVACY_COST, Quality
 
-_SHARES = 0.011, 0.08  # of the usual exposure, in a first job and in a night
-_SUM_MU_SQUARED = 4  # the most for a sum, which then shows three rows
-_GRAM_MU_SQUARED = 2  # the most for the matrix, in which a row of one large value has its item
-_SURE = 2.5  # deviations
-_FEWEST = 2  # rows. A sum of fewer is not examined, so that nothing is spent on one person.
-_SHARP = 200  # caps, at a mu of 1: ten times the strongest direction that the matrix's noise makes
-_WIDER = 4  # each band's top, over the last one's
 _CUT = 0.04, 8  # the most for the sum of what a cap cuts: of the usual exposure, and in mu squared
-_COUNT_MU_SQUARED = 16  # of each release of a count that is to tell one row from none
-_DECISIVE = 7  # the logarithm of the odds at which it has
+_SURE = 3  # deviations
+_NAMED = 5  # columns, in a refusal
+_SHARPER = 4  # times less than the means' other errors: a bias that is not worth measuring
+_MOST_ENTRIES_NOISE = 0.0125  # the deviation of the resolved items' share, for that to be stated
 
 
-class Hidden(NamedTuple):
-    """Sums of squares."""
+class Checked(NamedTuple):
+    """What the components miss, as shares of the variance that exact PCA captures."""
 
-    gain: float  # the most that exact PCA gains from the hidden parts that show
-    unseen: float  # the most that rows may have which are too far out to price, and too few to show
-    farthest: float  # the most that one centred row has
+    price: Price
+    most: float  # that the job has not ruled out
+    has_far_rows: bool = False  # as in `Privacy`
 
-
-def share(strips: Strips) -> float:
-    """The exposure that the solver must leave for the check, which also uses any that is spare."""
-    if strips.support.shown.all() and not len(strips.items.full) and not _is_narrow(strips):
-        return 0.0  # no row can have a hidden part
-    own = _SHARES[strips.job.layout.inherited > 0]
-    return strips.outlet.share(own, _SUM_MU_SQUARED / FIRST_BREADTH)
+    @property
+    def unseen(self) -> float:
+        """What that has over the cost."""
+        return max(self.most - self.price.cost, 0.0)
 
 
-async def _farthest_row(strips: Strips, values: Array) -> float:
-    """A bound on a centred row's square. Beside a column of years, the row bound is a poor one."""
-    most = _farthest(strips)
-    near = max(_WIDER * strips.shape.longest**2, COST_SLACK * float(values.sum()) / _WIDER**2)
-    if not len(strips.items.full) or near >= most or strips.job.layout.inherited:
-        return most
-    squares = mapped(1, lambda _, sizes: np.square(sizes[:, :1]), strips.lines.sizes)
-    return near if await _has_any(strips, squares, near) is False else most
+async def searched(
+    strips: Strips,
+    probes: Probes,
+    watch: Watch,
+    frame: Frame,
+    price: Price,
+    outside: Outside,
+    deviation: float,
+) -> tuple[Checked, Scouts | None]:
+    """The `price` with what a search finds. Also the directions that are worth taking in.
+
+    The `deviation` is that of the weakest component's value.
+    """
+    if strips.m == strips.job.columns:
+        return Checked(price, price.cost), None
+    values = frame.values[: strips.k]
+    trifle = max(strips.job.settings.loss, price.plain / 4) * float(values.sum())
+    sight = watch.sight._replace(trends=watch.sought)
+    found = await search.outsiders(
+        strips, probes, frame, sight, trifle, watch.edge - _SURE * deviation
+    )
+    watch.edge = watch.edge if found.edge is None else found.edge
+    gain = max(found.gain, found.suspected)
+    if gain <= trifle:
+        watch.refute()
+    unheard = min(found.unheard, crowd.strongest(sight, outside.level))
+    unseen = min(max(unheard, watch.unseen), outside.total) - float(values.min())
+    cost, most = (_with(price.plain, each, values) for each in (gain, unseen))
+    checked = Checked(price._replace(cost=max(price.cost, cost)), most)
+    return checked, found.best if found.gain > trifle else None
 
 
-async def sum_error(strips: Strips, farthest: float) -> float:
+async def accepted(
+    strips: Strips, probes: Probes, frame: Frame, level: float, checked: Checked
+) -> Checked:
+    """With the rows' hidden parts. It refuses the job if that may miss more than its limit."""
+    values, price = frame.values[: strips.k], checked.price
+    found = await hidden.hidden(strips, probes, frame, level, price.cost)
+    cost, most = (_with(each, found.gain, values) for each in (price.cost, checked.most))
+    most = max(cost, most, _with(price.plain, found.unseen - float(values.min()), values))
+    has_far_rows = len(strips.items.full) > 0 and cost > price.cost + MAX_PRIVACY_COST
+    checked = Checked(price._replace(cost=cost), most, has_far_rows)
+    remedy = _remedy(strips, cost > 2 * price.cost, checked.unseen * (most > 1.1 * cost))
+    forecast.refuse_if_dear(strips, most, most, remedy)
+    return checked
+
+
+async def quality(
+    strips: Strips,
+    found: Estimate,
+    checked: Checked,
+    variances: Variances,
+    rounds: list[float],
+    missed: float | None,
+) -> Quality:
+    """The solver's own `rounds` and `missed` tell only how it has converged."""
+    assert found.ratings
+    error = await _sum_error(strips, checked.has_far_rows) if strips.job.settings.centre else 0.0
+    items, entries = await _resolved(strips, found.ratings)
+    captured = found.frame.values[: strips.k].sum() / (variances.trace or 1)
+    return Quality(
+        missed_estimate=missed,
+        residuals=checked.price.residuals.tolist(),
+        history=(np.array(rounds) / rounds[-1] * captured).tolist(),
+        privacy_cost=checked.price.cost,
+        unseen_cost=checked.unseen,
+        exposure=strips.outlet.exposure,
+        resolved_items=items,
+        resolved_entries=entries,
+        variance_error=variances.error,
+        total_variance_error=variances.trace_error,
+        mean_noise=error / strips.n,
+    )
+
+
+def _with(cost: float, gain: float, values: Array) -> float:
+    """The cost of components with those values, if exact PCA has that `gain` over them too."""
+    gain = max(gain, 0)
+    return cost + (1 - cost) * gain / (gain + float(values.sum()) or 1)
+
+
+async def _resolved(strips: Strips, ratings: Block) -> tuple[float, float | None]:
+    """The share of the items that have ratings, and theirs of all values unless noise hides it."""
+    items, unit = strips.items, strips.n * strips.survey.row_bound
+    masses = items.tonight.copy()
+    masses[items.full] = np.maximum(abs(items.mean[items.full]) * strips.n, masses[items.full])
+    total = items.total + float((masses - items.tonight)[items.full].sum())
+
+    def resolved(strip: int, own: Array) -> Array:
+        return np.array([np.count_nonzero(own), strips.of(masses, strip) / unit @ (own[:, 0] > 0)])
+
+    count, mass = await strips.sum(resolved, ratings)
+    share = float(count / strips.job.columns)
+    entries = float(np.clip(mass * unit / (total or 1), 0, 1))
+    noise = math.hypot(entries * math.sqrt(1 - share), (1 - entries) * math.sqrt(share))
+    return share, entries if noise * items.total_noise < _MOST_ENTRIES_NOISE * total else None
+
+
+async def _sum_error(strips: Strips, has_far_rows: bool) -> float:
     """The deviation of any one item's mean times the rows, with the most bias that it may have.
 
-    What was held back as noise may have been a true move. `farthest` is as in `Hidden`.
+    What was held back as noise may have been a true move. Where the cost `has_far_rows`, this
+    too allows for what the distance bound takes from them.
     """
     items, survey, outlet = strips.items, strips.survey, strips.outlet
-    lag, distance = float(items.held_back.max()), math.sqrt(farthest) / strips.scale
+    lag, sizes = float(items.held_back.max()), strips.lines.sizes
+    distance = strips.farthest / strips.scale
+    if has_far_rows:
+        sizes, distance = strips.unbounded_sizes, strips.unbounded / strips.scale
     longest = min((each.longest * each.unit for each in survey.tails), default=distance)
     error, span = math.hypot(items.noise, lag), distance - survey.value_bound
     cut = survey.cut_off + max((each.cut_off(distance) for each in survey.tails), default=0)
-    enough = outlet.crowding() * (_WIDER * span / error) ** 2
-    exposure = _affordable(strips, min(enough, _CUT[1]), _CUT[0] * outlet.usual)
-    if len(survey.tails) > 1 or cut < error / _WIDER or min(exposure, span) <= 0:
+    enough = outlet.crowding() * (_SHARPER * span / error) ** 2
+    exposure = hidden.affordable(strips, min(enough, _CUT[1]), _CUT[0] * outlet.usual)
+    if len(survey.tails) > 1 or cut < error / _SHARPER or min(exposure, span) <= 0:
         return math.hypot(items.noise, lag + cut)
 
     def over(_: int, sizes: Array) -> Array:
@@ -85,149 +167,33 @@ async def sum_error(strips: Strips, farthest: float) -> float:
         kept = np.minimum(peaks * (longest / lengths.clip(longest)), survey.value_bound)
         return np.asarray((peaks - kept) / span)
 
-    parts = mapped(1, over, strips.lines.sizes)
+    parts = mapped(1, over, sizes)
     sums = bounded.vectors(strips.site, strips.name("cut"), strips.shards, parts)
     ((rows,),), deviation, _ = await outlet.small("variance", sums, exposure)
     return math.hypot(items.noise, lag + span * rows * (rows > deviation), span * deviation)
 
 
-async def _has_any(strips: Strips, sizes: Block, least: float) -> bool | None:
-    """Whether the last of some row's `sizes` is over that, or None if the job cannot tell.
-
-    It is Wald's sequential test. Each release takes the exposure of eight nights.
-    """
-    outlet, odds = strips.outlet, 0.0
-    exposure = _COUNT_MU_SQUARED / outlet.breadth
-    flags = mapped(1, lambda _, own: (own[:, -1:] > least).astype(np.float64), sizes)
-    while exposure < 0.999 * outlet.most - outlet.planned:
-        sums = bounded.vectors(strips.site, strips.name("far"), strips.shards, flags)
-        ((rows,),), deviation, _ = await outlet.small("variance", sums, exposure)
-        odds += (rows - 0.5) / (deviation * deviation)
-        if abs(odds) > _DECISIVE:
-            return bool(odds > 0)
-    return None
-
-
-async def hidden(strips: Strips, probes: Probes, frame: Frame, level: float, cost: float) -> Hidden:
-    """Beyond a `cost`. A usual direction outside the `frame` has the sum of squares `level`."""
-    if not share(strips) or COST_FACTOR * cost >= 1:  # such a cost allows any miss already
-        return Hidden(0, 0, _farthest(strips))
-    parts = strips.kept(await _parts(strips, frame), strips.rows.shard_holders)
-    outlet, values = strips.outlet, frame.values[: strips.k]
-    total, cap, rows = await _total(strips, parts, float(values.sum()))
-    enough = np.square(_SHARP * cap / max(values.min(), cap)) / outlet.breadth
-    if total and (exposure := _affordable(strips, _GRAM_MU_SQUARED, max(enough, share(strips)))):
-        probed = await probes.outside(frame, muted=False)
-        vectors = mapped(strips.m + PROBES, _vectors, frame.z, probed, parts)
-        # A row's part in the components must not crowd out the rest of it.
-        sketch = Sketch(_clipped(vectors, strips.k, cap), math.sqrt(2 * cap), exposure)
-        (released,) = await released_grams(strips, sketch)
-        total = min(total, _gain(frame.values, strips.k, level, Spectrum.of(*released), total))
-    farthest = await _farthest_row(strips, values)
-    if not len(strips.items.full) or not rows or cap >= farthest:
-        return Hidden(total, 0, farthest)
-    before = await _unexplained(strips, cost)
-    if strips.job.layout.inherited and not before:
-        return Hidden(total, rows * farthest, farthest)
-    for top in cap, _WIDER * cap:  # the sum has allowed for the first
-        if (has_any := await _has_any(strips, parts, top)) is False:
-            return Hidden(total + rows * (top - cap), 0, farthest)
-        if has_any is None and top == cap:
-            kept = float(values.sum()) * before / (1 - before) if before < 1 else math.inf
-            return Hidden(max(total, min(kept, rows * farthest)), rows * farthest, farthest)
-    return Hidden(total + rows * farthest, 0, farthest)
-
-
-async def _unexplained(strips: Strips, cost: float) -> float:
-    """What a night's parent missed beyond that `cost`, if far rows may have been the cause."""
-    if not strips.job.layout.inherited:
-        return 0.0
-    before = (await strips.source.parent_solution()).quality.privacy_cost
-    return (before - cost) / (1 - cost) if before > cost + MAX_PRIVACY_COST else 0.0
-
-
-def _is_narrow(strips: Strips) -> bool:
-    return strips.m == strips.job.columns
-
-
-def _farthest(strips: Strips) -> float:
-    """The largest squared length of a bounded row whose full columns have been centred."""
-    offset = math.sqrt(np.square(strips.items.mean[strips.items.full]).sum())
-    return float(np.square((strips.survey.row_bound + offset) * strips.scale))
-
-
-def _affordable(strips: Strips, mu_squared: float, most: float) -> float:
-    """The exposure of a further release, or 0 if the job has too little left."""
-    outlet = strips.outlet
-    half = (outlet.most - outlet.planned) / 2
-    return min(half, mu_squared / outlet.breadth, most) * (half > share(strips) / 4)
-
-
-async def _parts(strips: Strips, frame: Frame) -> Block:
-    """Each row's hidden share, and its hidden squares outside the frame and the components."""
-    centre, is_narrow = await frame.centre(strips), _is_narrow(strips)
-    longest = strips.shape.longest if len(strips.items.full) else math.inf
-
-    def parts(_: int, z: Array, sizes: Array, unmuted: Array) -> Array:
-        share = np.where(sizes[:, 0] > longest, 1, 1 - np.square(unmuted[:, 0]))
-        outside = (np.square(sizes[:, 0]) - np.square(bounded.row_lengths(z + centre))).clip(0)
-        outside *= 1 if is_narrow else share
-        spares = share * np.square(bounded.row_lengths(z[:, strips.k :]))
-        return np.column_stack([share, outside, outside + spares])
-
-    unmuted = strips.lines.muted(strips.ones(), strips.survey.value_bound * strips.scale)
-    return mapped(3, parts, frame.z, strips.lines.sizes, unmuted)
-
-
-async def _total(strips: Strips, parts: Block, captured: float) -> tuple[float, float, float]:
-    """The most that the hidden squares add up to, a cap on one, and how many rows may top that.
-
-    One sum would have the noise of the farthest row. So the squares are summed band by band, up to
-    the first that seems empty. The lowest band's noise hides only a trifle of what is `captured`.
-    """
-
-    def within(low: float, high: float, _: int, own: Array) -> Array:
-        return np.asarray((own[:, 2:].clip(low, high) - low) / (high - low))
-
-    outlet, farthest, total = strips.outlet, _farthest(strips), 0.0
-    exposure = min(share(strips), _SUM_MU_SQUARED / outlet.breadth)
-    blind = _SURE * math.sqrt(outlet.crowding() / (exposure * outlet.breadth))  # in rows
-    low, high = 0.0, min(COST_SLACK * captured / blind or farthest, farthest)
-    while True:
-        band = mapped(1, partial(within, low, high), parts)
-        sums = bounded.vectors(strips.site, strips.name("hidden"), strips.shards, band)
-        ((rows,),), deviation, _ = await outlet.small("variance", sums, exposure)
-        margin = max(_SURE * deviation, _FEWEST)
-        most = float(max(rows, 0) + margin)
-        if rows < margin:
-            return total and total + most * (high - low), high, most
-        if high == farthest or not (exposure := _affordable(strips, _SUM_MU_SQUARED, exposure)):
-            return total + most * (farthest - low), farthest, 0.0
-        total, low, high = total + most * (high - low), high, min(_WIDER * high, farthest)
-
-
-def _vectors(_: int, z: Array, probed: Array, parts: Array) -> Array:
-    """The hidden parts on the frame, and at their true length on the probes outside it."""
-    share, outside, _squares = np.sqrt(parts).T
-    outside *= reciprocal(bounded.row_lengths(probed))
-    return np.hstack([bounded.times(z, share), bounded.times(probed, outside)])
-
-
-def _clipped(vectors: Block, k: int, cap: float) -> Block:
-    """With a square of at most `cap` in the first k columns, and the same in the others."""
-
-    def clipped(_: int, own: Array) -> Array:
-        halves = ((a, np.square(bounded.row_lengths(a))) for a in np.hsplit(own, [k]))
-        return np.hstack(
-            [bounded.times(a, np.sqrt(cap / square.clip(cap))) for a, square in halves]
+def _remedy(strips: Strips, is_hidden: bool, unseen: float) -> str:
+    """What may lower a job's cost, given whether most of that `is_hidden` from the solver."""
+    causes, full = [], strips.items.full
+    if is_hidden and len(full):
+        columns = ", ".join(map(str, full[:_NAMED])) + ", ..." * (len(full) > _NAMED)
+        causes.append(
+            "Some rows lie much further from the mean than the rest, and the row bound does not "
+            f"clip them, because columns with large means ({columns}, counted from 0) make every "
+            "row long. Subtract those columns' typical values before loading, or remove such rows"
         )
-
-    return mapped(vectors.width, clipped, vectors)
-
-
-def _gain(values: Array, k: int, level: float, seen: Spectrum, total: float) -> float:
-    """What the best k directions have over the components, once the hidden parts count."""
-    most, spikes = np.minimum(seen.most, total), seen.vectors[:, seen.standing]
-    rest = np.full(PROBES, level + most[~seen.standing].max(initial=0))
-    gram = np.diag(np.r_[values, rest]) + spikes * most[seen.standing] @ spikes.T
-    return float(np.linalg.eigvalsh(gram)[-k:].sum() - gram.diagonal()[:k].sum())
+    elif is_hidden:
+        causes.append(
+            "Some rows have large values in items that seem too rare to get loadings. A model "
+            "with --values log1p gives those less weight"
+        )
+    if unseen:
+        causes.append(
+            f"Of that cost, {unseen:.2%} is what the noise may hide: the job had too little "
+            "budget to rule out a stronger direction, or a few long rows that are alike. A smaller "
+            "k, a lower --row-bound or a higher exposure_limit at every site lowers that"
+        )
+    if strips.job.layout.inherited:
+        causes.append("If the rows have changed much, a job with --cold may cost less")
+    return "".join(f". {each}" for each in causes)

@@ -9,12 +9,21 @@ from functools import partial
 
 import numpy as np
 
-from farspan.algorithm.privacy import estimate, forecast, gram, price, variances, wide
+from farspan.algorithm.privacy import (
+    check,
+    estimate,
+    forecast,
+    gram,
+    price,
+    search,
+    variances,
+    wide,
+)
 from farspan.algorithm.privacy.crowd import QUIET
 from farspan.algorithm.privacy.estimate import Estimate
 from farspan.algorithm.privacy.gram import Ritz
 from farspan.algorithm.privacy.lookout import Probes, exposure_to_see
-from farspan.algorithm.privacy.outside import Outside, gain
+from farspan.algorithm.privacy.outside import Outside
 from farspan.algorithm.privacy.pace import CLEAR, Pace
 from farspan.algorithm.privacy.passes import Dose, Frame, flatness
 from farspan.algorithm.privacy.price import Price
@@ -56,6 +65,7 @@ _CHANGED = 0.1  # of the spare exposure, for the pass of a night whose catalogue
 _LOOK_FIRST = 0.7  # of the pass's exposure: the most that the look adds to its own for that
 _WORTH = 0.25  # of its parent's cost: what a trend must add to a night's to be searched for
 _STEADY = 0.15  # the most by which such a night's components differ from its parent's in variance
+_MOST_SEARCHES = 3
 _DEARER = 1.5  # times its parent's cost, from which a night makes further passes
 
 
@@ -83,13 +93,14 @@ class Course:
         if parent and parent.loud and self.before > _LOUD:
             strips.loud, strips.m = True, strips.k + len(parent.spare_variances or [])
         self.reserve = sum(map(self._usual, [_LOOK, _RITZ, _VARIANCES, _WIDE, _CROWDS, _PRICE]))
+        self.reserve += max(search.share(strips) - (self.outlet.most - self.outlet.usual), 0)
 
     @property
     def rounds(self) -> list[float]:
         """The components' sum of squares after the opening passes, and after each later one."""
         return self.history[_OPENING[self.warm] - 1 :]
 
-    async def run(self) -> tuple[Estimate, Price]:
+    async def run(self) -> tuple[Estimate, check.Checked]:
         """The result, with the components first, and its check."""
         strips, usual = self.strips, self.outlet.usual
         if not self.warm:
@@ -112,17 +123,25 @@ class Course:
             found = await self.passes(await estimate.first(strips), pace, True)
         found = await self.watch.searched(found, look, self.spare, False)
         found, measured = await self.checked(found)
-        if is_overtaken := self._may_be_overtaken():
-            found = await self.watch.searched_afresh(found.floored(strips), self.spare)
-        if is_overtaken or (self.warm and self.is_dearer(measured)):
-            more = _SPARE * self.spare
-            at_once = not self.job.layout.small and (self.missed or 0) < self.job.settings.loss
-            pace = self.pace(more, more if at_once else more / 4)
-            found = await self.passes(found.floored(strips), pace, False)
-            found = await self.watch.searched(found, look, self.spare, True)
-            boost = max(min(more / 4, _SPARE * self.spare) / self.reserve, 1)
-            found, measured = await self.checked(found, boost)
-        return found, measured
+        if self.warm and self.is_dearer(measured):
+            found, measured = await self._refined(found, look)
+        for number in range(1, _MOST_SEARCHES + 1):
+            known = found.frame, measured, self.outside, self.variances.deviations[strips.k - 1]
+            checked, best = await check.searched(strips, self.probes, self.watch, *known)
+            if not best or not self._can_go_on or number == _MOST_SEARCHES:
+                break
+            found = await self.watch.taken_in(found.floored(strips), best, self.spare)
+            found, measured = await self._refined(found, look)
+        return found, checked
+
+    async def _refined(self, found: Estimate, look: float) -> tuple[Estimate, Price]:
+        """After further passes and a closer look, on spare exposure."""
+        more = _SPARE * self.spare
+        at_once = not self.job.layout.small and (self.missed or 0) < self.job.settings.loss
+        pace = self.pace(more, more if at_once else more / 4)
+        found = await self.passes(found.floored(self.strips), pace, False)
+        found = await self.watch.searched(found, look, self.spare, True)
+        return await self.checked(found, max(min(more / 4, _SPARE * self.spare) / self.reserve, 1))
 
     async def _forecast(self) -> None:
         """Before the passes. A second one follows the first few, unless the rounds are fixed."""
@@ -252,11 +271,11 @@ class Course:
         outside = Outside.of(strips, self.variances.trace - new.frame.values.sum(), sight)
         self.outside, centre = outside, found.centre @ found.mix
         exposure = boost * self._usual(_PRICE)
-        end = 0.999 * outlet.most - exposure  # of all other releases
+        end = 0.999 * outlet.most - exposure - search.share(strips)  # of all other releases
         ceiling = found.values[strips.k :].max(initial=0) if has_wide else math.inf  # of the spares
-        hidden, long_rows = await self.watch.rivals(new.frame, end - outlet.planned, ceiling)
-        steady = self.watch.steady(self.variances.deviations)
-        rivals = [hidden, items, crowds + outside.level, steady]
+        left, audible = end - outlet.planned, search.audible_rows(strips)
+        hidden, long_rows = await self.watch.rivals(new.frame, left, ceiling, audible)
+        rivals = [hidden, items, crowds + outside.level]
         if has_wide:  # the variances' caps may have cut a spare
             rivals.append(found.values[strips.k :])
         blurs = found.noise * (old.frame.values @ np.square(found.mix))
@@ -301,12 +320,6 @@ class Course:
         before, loss = self.before, self.job.settings.loss
         dear = measured.least > _DEARER * before + loss or before < MAX_PRIVACY_COST < measured.cost
         return dear and self._can_go_on
-
-    def _may_be_overtaken(self) -> bool:
-        """Whether a night's components have sunk so far that it should search afresh."""
-        values = self.variances.values[: self.strips.k]
-        most = gain(values, self.watch.steady(self.variances.deviations))
-        return bool(most > self.job.settings.loss * values.sum()) and self._can_go_on
 
     @property
     def _can_go_on(self) -> bool:

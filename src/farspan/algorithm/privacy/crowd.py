@@ -21,7 +21,7 @@ from farspan.algorithm.privacy.price import Price
 from farspan.algorithm.privacy.strips import Strips
 from farspan.arrays import Array, reciprocal
 from farspan.dataflow.blocks import Block, mapped
-from farspan.specs import COST_FACTOR, COST_SLACK
+from farspan.specs import COST_FACTOR, COST_SLACK, MAX_PRIVACY_COST
 
 PROBES = 16  # the first of the lookout's
 QUIET = 0.03  # the most that a night without news spends of its spare exposure before its check
@@ -63,6 +63,11 @@ class Spectrum(NamedTuple):
         both = np.array([values, values + _SURE * blur * math.sqrt(2 / count)])
         likely, most = (both + np.sqrt((both * both - 4 * blur * blur).clip(0))) / 2
         return Spectrum(vectors, likely, most, standing)
+
+
+def strongest(sight: Sight, level: float) -> float:
+    """The most that any direction outside may have, by a look's whole Gram matrix."""
+    return level + float(Spectrum.of(sight.gram, sight.noise).most[0]) / _ALL_SHOWN
 
 
 def _is_like_chance(gram: Array) -> bool:
@@ -120,15 +125,7 @@ class Room:
 
     def most(self, share: float = 1) -> float:
         """Of a direction with a hidden crowd, whose squares are that share of the longest's."""
-        return max(self._level + share * self._blind, self._crept(is_measured=share < 1))
-
-    def _crept(self, is_measured: bool) -> float:
-        """The most that a trend may have now, if it was just too weak for the spares before.
-
-        A night's look shows only large rises. If measured, `crowds` shows trends in long rows.
-        """
-        rise = self._blind * (self._ordinary if is_measured else 1)
-        return (float(self._frame.values.min()) + rise) * (self._strips.job.layout.inherited > 0)
+        return self._level + share * self._blind
 
     def look_shortfall(self) -> float:
         """How many times the look's exposure would rule out a crowd of ordinary rows, or 0."""
@@ -154,7 +151,8 @@ class Room:
 
         No mix of the spares has more than the `ceiling`.
         Unless harm is `suspected`, it spends in full only if a first release leaves room for it.
-        A night without news spares half of that one too, and goes on only if it shows something.
+        A night without news spares half of that one too, and goes on only if it shows something,
+        or leaves so much room that the job might be refused for it.
         """
         share = max(_AIM * min(self._harmless / self._blind, 1 / 2), self._ordinary)
         outlet, needed, unseen = self._strips.outlet, self._needed(), self.most(share)
@@ -166,6 +164,7 @@ class Room:
             first = max(left, first / 2)
         gram, noise = await self._released(share, first)
         rivals = self._rivals(gram, noise, ceiling, limit)
+        is_sparing &= gain(self._values, rivals[:1]) < MAX_PRIVACY_COST / 2 * self._values.sum()
         if is_sparing and self._likely(gram, noise) < _HINT * self._harmless:
             return None, max(unseen, float(rivals[0]))
         if (second := full - first) > 0 and rivals[0] > self._level + self._harmless:

@@ -135,9 +135,9 @@ async def framed(
     return frame._replace(mix=frame.mix @ await compute(orthonormal, overlap)), mix
 
 
-def at_random(strips: Strips, width: int, strip: int) -> Array:
+def at_random(strips: Strips, width: int, strip: int, seed: int = 5) -> Array:
     """Directions of about unit length, which favour the widest items."""
-    signs = random_bytes((len(strips.places(strip)), width), 5, strip) >> 7 | 1
+    signs = random_bytes((len(strips.places(strip)), width), seed, strip) >> 7 | 1
     return np.asarray(signs * strips.of(strips.favour, strip)[:, None].astype(np.float32))
 
 
@@ -182,9 +182,9 @@ async def inherited(strips: Strips) -> Estimate:
     New rows may be of other tastes than the old ones, so their part is as doubtful as it is large.
     """
     job, n, items = strips.job, strips.n, strips.items
-    old = await strips.source.parent_solution()
+    old, scale = await strips.source.parent_solution(), strips.scale * strips.survey.shrunk
     values = np.r_[old.explained_variance, old.spare_variances or []][: strips.m]
-    values = np.pad(values, (0, strips.m - len(values)), "edge") * strips.scale**2 * n
+    values = np.pad(values, (0, strips.m - len(values)), "edge") * scale**2 * n
     values = floored(strips, np.nan_to_num(values).clip(0, 4 * n), strips.k)
 
     def aged(strip: int, table: Array) -> Array:
@@ -199,7 +199,7 @@ async def inherited(strips: Strips) -> Estimate:
 
     async def part(strip: int) -> Deferred:
         packed = await read_parent(strips.site, job.layout, strips.source, strip)
-        make = partial(state.table, packed, old, strips.places(strip), values / n, strips.scale)
+        make = partial(state.table, packed, old, strips.places(strip), values / n, scale)
         return lambda: aged(strip, make())
 
     step = Step(strips.kept(Block(strips.m + 1, part)), values, 0, 0)

@@ -65,6 +65,7 @@ class Items(NamedTuple):
     recounted: float  # the exposure of any further counts
     tonight: Array  # the masses without their joint lag, for adding up
     total: float  # of tonight's masses, which has none of the bias that blending gives faint ones
+    total_noise: float  # the deviation of that
 
     @property
     def uncounted(self) -> Array:
@@ -78,6 +79,7 @@ class Items(NamedTuple):
             mass=self.mass / units,
             tonight=self.tonight / units,
             total=self.total + float(self.tonight @ (1 / units - 1)),
+            total_noise=self.noise * math.sqrt(np.square(1 / units).sum()),
             noise=float(self.noise / units.min()),
             held_back=self.held_back / units,
             doubts=self.doubts / units,
@@ -325,6 +327,7 @@ def _items(
         recounted=recounted,
         tonight=_caught_up(mass, seen.mass, old.watched),
         total=_total(seen, outlet.entries * survey.value_bound),
+        total_noise=seen.noise * math.sqrt(job.columns),
     )
 
 

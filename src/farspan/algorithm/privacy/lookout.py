@@ -38,6 +38,7 @@ _LENGTHS_MU_SQUARED = 2  # the most for a sum that shows a row's length
 _SURE = 2.5  # deviations
 _HINT = 3  # deviations of a rise along a known direction, from which it is worth a closer look
 _SAME = 0.25  # a squared cosine on the probes, from which two spikes are one trend
+_RESCALED = 2  # a factor on the rows' lengths, from which an earlier look tells nothing
 _FEWEST_ROWS = 10  # that make an eigenvalue beyond the edge, at a mu of 1
 
 
@@ -100,6 +101,11 @@ class Trend(NamedTuple):
     least: float
     most: float
 
+    @property
+    def all_rows(self) -> float:
+        """How many such rows the most that it may have would take."""
+        return self.rows * self.most / self.rise if self.rise > 0 else self.rows
+
     def tops(self, value: float) -> bool:
         """Whether its rise alone is a deviation over that."""
         return (self.rise + self.least) / 2 > value
@@ -120,6 +126,7 @@ class Sight(NamedTuple):
     now: Lookout
     trends: list[Trend]  # since the last search, or ever if there was none
     standing: Array  # what the longest rows alone have along some directions, risen or not
+    known: Array  # the same, of those that the last search saw too
     longest: Array  # the unit mixes of the probes that stand out among those rows, now or earlier
     hinted: float  # the most that a direction may have gained, of those that seem to have risen
     leads: Array  # mixes of the probes that have risen most, whether or not they stand out
@@ -209,8 +216,8 @@ def _hinted_rows(changes: list[_Spectrum], widths: Array, earlier: Array) -> flo
     return rows if rows > _HINT * _DISTORTION * counted.blur else 0
 
 
-def _standing(gram: Array, noise: float, earlier: Array) -> Array:
-    """The strengths of what stands out of a matrix by itself.
+def _standing(gram: Array, noise: float, earlier: Array) -> tuple[Array, Array]:
+    """The strengths of what stands out of a matrix by itself, and of the part that did `earlier`.
 
     The last search had less noise than a night, so what it saw counts unless it has surely shrunk.
     """
@@ -219,7 +226,7 @@ def _standing(gram: Array, noise: float, earlier: Array) -> Array:
         min(strength, now.along(mix) + _SURE * _DISTORTION * now.blur)
         for strength, mix in zip(then.spikes(), then.vectors.T, strict=False)
     ]
-    return np.asarray(np.maximum(ranked(now.spikes()), ranked(known)))
+    return np.maximum(ranked(now.spikes()), ranked(known)), ranked(known)
 
 
 def ranked(strengths: Iterable[float]) -> Array:
@@ -286,7 +293,7 @@ async def look(
     rows = max([_hinted_rows(changes, np.diff(edges), earlier), *(each.rows for each in trends)])
     hinted = min(rows * strips.shape.longest**2, blind)  # a larger rise is measured well enough
     return Sight(
-        now, trends, standing, longest, hinted, leads, blind, blurred, growth, outside, *whole
+        now, trends, *standing, longest, hinted, leads, blind, blurred, growth, outside, *whole
     )
 
 
@@ -308,6 +315,7 @@ async def long_squares(strips: Strips, long: float, exposure: float) -> tuple[fl
 
 
 def is_comparable(strips: Strips, old: Lookout) -> bool:
-    """Whether it has this job's probes and bands. Those of release 0.5.0 have two bands."""
+    """Whether it has this job's probes, and bands that fit its rows. Release 0.5.0 had only two."""
     size = 4 * len(_BAND_SHARES) * PROBES * (PROBES + 1) // 2
-    return old.strip_width == strips.rows.layout.strip_width and len(old.squares) == size
+    fits = 1 / _RESCALED < old.long * strips.scale / strips.shape.long < _RESCALED
+    return fits and old.strip_width == strips.rows.layout.strip_width and len(old.squares) == size

@@ -66,6 +66,7 @@ class Price(NamedTuple):
 
     cost: float  # the share of exact PCA's variance that is missed
     least: float  # about the least that it may be
+    plain: float  # the cost if no direction outside were near a component
     residuals: Array  # relative to the values; none if noise hides them
     sketch: Array  # each component's residual outside the frame, as a column over the probes
     slopes: Array  # about how far a unit of each residual turns its component
@@ -357,7 +358,9 @@ async def price(strips: Strips, probes: Probes, found: Found, probing: Probing) 
         residuals = _residuals(found, seen, loss)
         gaps = abs(values - found.frame.values[strips.k :, None])
         turns = seen.spares * _slopes(gaps, np.square(seen.spares).sum(axis=0))
-        return loss, Price(cost, least, residuals, seen.probes, loss.slopes, turns)
+        plain = max(float(loss.slopes @ loss.squares), 0) + loss.doubt + loss.inside
+        plain = min(plain / (plain + values.sum() or 1), cost)
+        return loss, Price(cost, least, float(plain), residuals, seen.probes, loss.slopes, turns)
 
     seen = await _products(strips, probed, found, probing.usual, 0)
     loss, first = priced(seen)

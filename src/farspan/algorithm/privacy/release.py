@@ -172,6 +172,11 @@ class Outlet:
         return min(_COUNT_BREADTHS * self._ceiling, MOST_BREADTH, self.most_breadth)
 
     @property
+    def left(self) -> float:
+        """The exposure that the job may still spend."""
+        return 0.999 * self.most - self._kept - self.planned
+
+    @property
     def left_for_forecast(self) -> float:
         """The exposure that a first job may still spend before its last forecast."""
         return self._for_forecast - self.planned
@@ -209,6 +214,10 @@ class Outlet:
             left = MOST_JOB_MU_SQUARED * (ceiling / MINORITY_BREADTH) - self.mu_squared
             ceiling = min(max(ceiling, left / (self.most - self.planned)), MOST_BREADTH)
         self.breadth = min(max(self.breadth, broad), ceiling, self.most_breadth)
+
+    def seed(self) -> int:
+        """A number that all sites have alike, and that every release changes."""
+        return int.from_bytes(self._public.derive("seed").secret)
 
     def follow(self, *labels: Label) -> None:
         """Later noise and masks also depend on these released values."""

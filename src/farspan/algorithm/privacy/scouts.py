@@ -8,7 +8,6 @@ rows, which gives about the trend itself. Power iteration does the rest.
 import itertools
 import math
 from collections.abc import Callable
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -67,7 +66,6 @@ _CLIMBING = 1.08  # times its last value: a scout that another pass would improv
 _MERGE_SHARE = 0.25  # of the exposure that is left, for a merge of wide items, which has no cap
 _MOST_MERGE = 3  # times a look's exposure, for the same
 _SPLIT = 0.1  # of a trend's direction: the least that each part has, if a merge splits it
-_DEAF = 0.5  # of a direction: what a pass's noise may cost, for a search from random ones to count
 _BLURRED = 0.8  # of the weakest component: a blur that may hide a trend
 
 
@@ -78,8 +76,8 @@ class _Search(NamedTuple):
     values: Array  # the components'
     kept: Lookout | None
 
-    def lost(self, values: Array, components: Array) -> list[float]:
-        """The most that its trends still have outside, if the final components lack them.
+    def lost(self, values: Array, components: Array) -> list[Trend]:
+        """What its trends still have outside, if the final components lack them.
 
         A search with little exposure can take noise for a trend, and so can the look after it.
         """
@@ -87,7 +85,7 @@ class _Search(NamedTuple):
         strong = [each for each in self.trends if each.tops(weakest)]
         is_lost = gained < sum(each.rise - weakest for each in strong) / 2
         lost = [each for each in strong if is_lost and not each.is_held(components)]
-        return [each.most - gained / len(lost) for each in lost]
+        return [each._replace(most=each.most - gained / len(lost)) for each in lost]
 
 
 class Watch:
@@ -105,12 +103,19 @@ class Watch:
     ) -> None:
         self._strips, self._probes, self._worth = strips, probes, worth
         old = parent.lookout if parent else None
-        self._edge = _edge(parent) * strips.n * strips.scale**2 if parent else 0.0
+        # The most that a direction outside has, unless it has risen since a search measured that.
+        scale = strips.scale * strips.survey.shrunk
+        self.edge = _edge(parent) * strips.n * scale * scale if parent else math.inf
+        self._growth = 1.0  # as in `Sight`, since the parent's lookout
         self.kept = old if old and lookout.is_comparable(strips, old) else None
         self._inherited_squares = old.squares if old else None
         self._long_squares: tuple[float, float] | None = None
-        self.hidden = np.zeros(0)  # the most that some directions outside may have
-        self.unseen = 0.0  # the same for one with a crowd that the job has not ruled out
+        self._risen_trends: list[Trend] = []
+        self.sought: list[Trend] = []  # those that are left to the check's search
+        self._is_priced = False  # whether any other may top a component
+        self.unseen = (
+            0.0  # the most that a direction may have with a crowd that the job has not ruled out
+        )
         self._spare = 0.0  # the exposure that the job had to spare at its first look
         self._searches: list[_Search] = []
 
@@ -126,7 +131,8 @@ class Watch:
         self._spare = max(self._spare, spare)
         if not close:
             await self._first_look(found, usual, step)
-            self._edge *= self.sight.growth
+            self._growth = self.sight.growth
+            self.edge *= self._growth
         if close or (usual < step and self._has_glimpsed(found)):
             await self._look(found, max(usual, step))
         sharper = 0 if first else self._exposure * self._room(found.frame).look_shortfall()
@@ -145,79 +151,77 @@ class Watch:
                 break
             spare -= strips.outlet.planned - planned
             step = min(_STEP_SHARE * spare, step)
-        rises = ranked([] if first else [a.most for a in self.sight.trends])
-        self.hidden, self.kept = np.maximum(rises, self.sight.standing), self.kept or self.sight.now
+        self._risen_trends, self.kept = (
+            [] if first else self.sight.trends,
+            self.kept or self.sight.now,
+        )
         return found
 
-    def steady(self, deviations: Array) -> Array:
-        """The most that directions outside may have without any rise, which no look would show.
-
-        They matter once components have sunk under them, by more than those `deviations` explain.
-        """
-        strips = self._strips
-        most = self._edge - _SURE * deviations[strips.k - 1]
-        return np.full(min(strips.k, strips.job.columns - strips.m), most)
-
-    async def searched_afresh(self, found: Estimate, spare: float) -> Estimate:
-        """Takes in the strongest `steady` directions, by power iteration from random ones."""
-        strips, width = self._strips, min(MOST_TRENDS, self._strips.job.columns - self._strips.m)
-        start = strips.constant(partial(estimate.at_random, strips, width), width)
-        step = min(_STEP_SHARE * spare, _MOST_STEP)
-        for _ in range(_MOST_SEARCHES):
-            level = np.full(width, self._weakest(found))
-            if not step or strips.noise_cost(strips.usual_noise(width, step), level)[0] > _DEAF:
-                break
-            strips.source.begin("search")
-            w = start
-            for _ in range(_MOST_PASSES):
-                scouts, _mix = await estimate.framed(strips, w, level, found.frame)
-                w, values, noise = await _stepped(strips, scouts, found.frame, 0, step)
-            scouted = _Scouts(w, values.clip(found.frame.values.min()), noise)
-            found = await _merged(strips, found, [scouted], step, True)
-            # Any direction that the scouts have not found is weaker than the last of them.
-            taken = np.square(await found.frame.inner(strips, w)).sum(axis=0) > 0.5
-            self._edge = min(self._edge, float(values[~taken].max(initial=values[-1])))
-            self.kept = None
-            if self._edge <= self._weakest(found):
-                break
-        return found
+    async def taken_in(self, found: Estimate, best: "Scouts", spare: float) -> Estimate:
+        """Merges what the check's search has found. The next look has nothing to compare with."""
+        best = best._replace(values=best.values.clip(found.frame.values.min()))
+        self.kept, step = None, min(_STEP_SHARE * spare, _MOST_STEP)
+        return await _merged(self._strips, found, [best], step, True)
 
     def left(self, values: Array) -> Lookout | None:
         """For the next night, by a job whose directions have those `values`."""
-        if not self.kept or self.kept.edge is not None:
-            return self.kept
-        edge = max(self._edge, float(values.min())) / (self._strips.n * self._strips.scale**2)
-        return structs.replace(self.kept, edge=edge)
+        if not self.kept:
+            return None
+        edge = self.edge if self.edge < math.inf else float(values.min())
+        edge /= self._growth if self.kept.squares == self._inherited_squares else 1
+        return structs.replace(self.kept, edge=edge / (self._strips.n * self._strips.scale**2))
+
+    def refute(self) -> None:
+        """The check has found none of the `sought` trends, so no later job need see them."""
+        if self.sought and not self._is_priced:
+            self.kept = self.sight.now
 
     async def rivals(
-        self, frame: Frame, spare: float, ceiling: float
+        self, frame: Frame, spare: float, ceiling: float, audible: float
     ) -> tuple[Array, crowd.Crowds | None]:
-        """The most that some directions outside a result have, and any `Room.crowds`."""
+        """The most that some directions outside a result have, and any `Room.crowds`.
+
+        Trends in the `audible` number of rows or more are `sought` instead.
+        """
         if self._strips.m == self._strips.job.columns:
-            return self.hidden, None
+            return np.zeros(0), None
         room, is_night = self._room(frame), self._strips.job.layout.inherited > 0
-        if is_night and self._searches:
-            await self._recall_lost_trends(frame)
+        lost = await self._lost_trends(frame) if is_night and self._searches else []
+        weakest, hidden = frame.values[: self._strips.k].min(), self.sight.standing
+        strong = [each for each in self._risen_trends + lost if each.most > weakest]
+        self.sought = [each for each in strong if each.all_rows >= audible]
+        self._is_priced = len(self.sought) < len(strong)
+        for trends in self._risen_trends, lost:
+            hidden = np.maximum(hidden, ranked(a.most for a in trends if a.all_rows < audible))
         if spare <= 0 or not room.is_worth_measuring(self._suspected(), self._spare):
-            self.unseen = room.most()
-            return np.maximum(self.hidden, ranked([self._risen() * is_night])), None
+            self.unseen = max(room.most(), float(self.sight.standing[0]))
+            if (
+                is_night
+                and not strong
+                and self._long_squares
+                and self._crowd() < 2 * _LIKELY * self._long_squares[1]
+            ):
+                return self.sight.known, None  # nothing bears out what else the look may hint at
+            return np.maximum(hidden, ranked([self._risen() * is_night])), None
         crowds, self.unseen = await room.crowds(self._suspected(), spare, ceiling)
         if self.kept and crowds:  # later nights go on seeing a harmful crowd as a rise
             self.kept = self._with_long_squares(self.kept, less=room.harm(crowds))
-        return self.hidden, crowds
+            self._is_priced |= room.harm(crowds) > 0
+        return hidden, crowds
 
-    async def _recall_lost_trends(self, frame: Frame) -> None:
-        """Prices them, and leaves them for the next night to see."""
-        k, along = self._strips.k, await self._probes.along(frame)
+    async def _lost_trends(self, frame: Frame) -> list[Trend]:
+        """Those that a search has not brought in. It leaves them for the next night to see."""
+        k, along, found = self._strips.k, await self._probes.along(frame), list[Trend]()
         for search in reversed(self._searches):
             if search.kept and (lost := search.lost(frame.values[:k], along[:k])):
-                self.hidden, self.kept = np.maximum(self.hidden, ranked(lost)), search.kept
+                found, self.kept = lost + [a for a in found if not a.is_among(lost)], search.kept
+        return found
 
     async def admitted(self, found: Estimate, w: Block, values: Array, exposure: float) -> Estimate:
         """Merges directions with those values into a first job's, and then looks anew."""
         strips, more = self._strips, await wide.companions(self._strips, found.frame)
         # Without a cap, a direction's noise grows with the value that its scores are divided by.
-        scouts = [_Scouts(each, np.full(each.width, values.min())) for each in (w, more)]
+        scouts = [Scouts(each, np.full(each.width, values.min())) for each in (w, more)]
         left = 0.999 * strips.outlet.most - strips.outlet.planned
         merging = float(np.clip(_MERGE_SHARE * left, exposure, _MOST_MERGE * exposure))
         found = await _merged(strips, found, scouts, merging, capped=False)
@@ -232,9 +236,9 @@ class Watch:
         sought, notable = self.sight.trends, self._notable(found)
         wanted = max(((_CLEAR / each.rows) ** 2 for each in notable), default=0)
         exposure = float(np.clip(wanted, _FANS_STEPS * step, _MOST_FANS_STEPS * step))
-        fans, noise = await _fans(strips, self._probes, self.sight, blurred, exposure)
+        fans, noise = await fans_of(strips, self._probes, self.sight, blurred, exposure)
         # A weak trend may be the rest of a direction that is known, so its plain sum counts too.
-        plain = _Scouts(fans, np.full(fans.width, found.frame.values[-1]), noise)
+        plain = Scouts(fans, np.full(fans.width, found.frame.values[-1]), noise)
         scouts, strong = [plain] if self.kept and sought else [], []
         if blurred or any(each.most > found.frame.values[-1] for each in sought):
             hidden = _FEW * math.sqrt(_MOST_STEP / step)
@@ -382,7 +386,7 @@ async def has_sunk(strips: Strips, frame: Frame, found: Ritz, spare: float) -> b
     return bool((seen + deviation > (expected + found.values)[fallen] / 2).any())
 
 
-class _Scouts(NamedTuple):
+class Scouts(NamedTuple):
     """Directions, and about their sums of squares outside a frame."""
 
     w: Block
@@ -423,18 +427,17 @@ def _staying(
 
 async def _refined(
     strips: Strips, w: Block, frame: Frame, fan: float, exposure: float
-) -> list[_Scouts]:
+) -> list[Scouts]:
     """Directions outside the frame, unless none is as strong as its last spare. See `_cap`."""
     level, least = frame.values[strips.k - 1], frame.values[-1]
     values, last = np.zeros(w.width), False
     for number in range(_MOST_PASSES):
         scouts, _ = await estimate.framed(strips, w, np.full(w.width, level), frame)
         earlier = values
-        w, values, noise = await _stepped(
-            strips, scouts, frame, fan, exposure * (_LAST_STEPS if last else 1)
-        )
+        seen = await multiplied(strips, scouts, frame, fan, exposure * (_LAST_STEPS if last else 1))
+        w, values, noise = await improved(strips, scouts, seen, level * _LEAST_VALUE)
         if last:
-            return [_Scouts(w, values.clip(least), noise)]
+            return [Scouts(w, values.clip(least), noise)]
         hopes = values + (values - earlier).clip(0)
         if not (count := np.flatnonzero(hopes > least).max(initial=-1) + 1):
             break
@@ -443,10 +446,10 @@ async def _refined(
     return []
 
 
-async def _fans(
+async def fans_of(
     strips: Strips, probes: Probes, sight: Sight, blurred: bool, exposure: float
 ) -> tuple[Block, Callable[[int], Array]]:
-    """The sum of each trend's fans, and any sure rise of the masses. Also `_Scouts.noise`."""
+    """The sum of each trend's fans, and any sure rise of the masses. Also `Scouts.noise`."""
     mixes = [each.along for each in sight.trends]
     if blurred:
         mixes += list(sight.leads.T)
@@ -500,7 +503,9 @@ async def _shrunk(strips: Strips, sums: Block, variances: Callable[[int], Array]
     return mapped(sums.width, shrunk, sums)
 
 
-async def _cap(strips: Strips, scouts: Frame, fan: float, exposure: float) -> tuple[float, float]:
+async def _cap(
+    strips: Strips, scouts: Frame, fan: float, exposure: float, bias: float
+) -> tuple[float, float]:
     """For a pass of that exposure, and the share of the scouts' variance that it leaves.
 
     It also covers rows of the squared score `fan`, which may be too few for a histogram to show.
@@ -518,38 +523,59 @@ async def _cap(strips: Strips, scouts: Frame, fan: float, exposure: float) -> tu
     parts, lengths = await histograms(strips.outlet, name, strips.shards, sized, _CAPS * exposure)
     cap, kept = shape.reach * math.sqrt(white.width), 1.0
     if parts.counts.any():
-        cap, kept = passes.cheapest(parts, parts.power(lengths), cost, _BIAS)
+        cap, kept = passes.cheapest(parts, parts.power(lengths), cost, bias)
     return max((cap, kept), (shape.reach * math.sqrt(fan * strips.n / scouts.values[0]), 1.0))
 
 
-async def _stepped(
-    strips: Strips, scouts: Frame, frame: Frame, fan: float, exposure: float
-) -> _Scouts:
-    """The scouts after one more pass, and their sums of squares before it, the largest first."""
-    width, (cap, kept) = len(scouts.values), await _cap(strips, scouts, fan, exposure)
+class Multiplied(NamedTuple):
+    """What a narrow pass shows of the best mixes of some scouts, the strongest first."""
+
+    turn: Array  # the mixes
+    values: Array  # their sums of squares
+    products: Array  # of the frame's scores with theirs
+    residuals: Block  # over the `unit`, and less what noise explains
+    unit: float
+    variances: Callable[[int], Array]  # of the noise on each line of those
+    variance: float  # as by `Strips.noise`
+
+
+async def multiplied(
+    strips: Strips, scouts: Frame, frame: Frame, fan: float, exposure: float, bias: float = _BIAS
+) -> Multiplied:
+    """One pass, on scouts that lie outside the frame. See `_cap`."""
+    width, (cap, kept) = len(scouts.values), await _cap(strips, scouts, fan, exposure, bias)
     dose = Dose((1 - _CAPS) * exposure, exposure, width, cap=cap)
     product = await passes.product(strips, scouts, dose)
     blocks = [scouts.w, frame.w, product.rest]
     along = await strips.sum(lambda _, a, b, c: inner(np.hstack([a, b]), c.astype("f4")), *blocks)
     product.rest.drop()
     unit, inside = math.sqrt(scouts.values[0] / strips.n) / kept, product.inside + along[:width]
-    values, turn = (a[..., ::-1] for a in np.linalg.eigh((inside + inside.T) * (unit / 2)))
-    values = values.clip(scouts.values[0] * _LEAST_VALUE)
+    is_live = scouts.mix.any(axis=0)
+    inside = (inside + inside.T) * (unit / 2) * np.outer(is_live, is_live)
+    values, turn = (a[..., ::-1] for a in np.linalg.eigh(inside))
+    residuals = mixed(blocks, np.vstack([-along, np.eye(width)]) @ turn)
+    residuals = await _shrunk(strips, residuals, product.variances)
+    variance = float(strips.noise(np.array(cap / kept), dose.exposure))
+    products = along[width:] @ turn * unit
+    return Multiplied(turn, values, products, residuals, unit, product.variances, variance)
+
+
+async def improved(strips: Strips, scouts: Frame, seen: Multiplied, least: float = 0) -> Scouts:
+    """The scouts after that pass, and their sums of squares before it, from the `least` up."""
+    values = seen.values.clip(least or max(_LEAST_VALUE * seen.values[0], strips.least_value))
 
     def lengths(strip: int) -> Array:
         """An item's own spread would only slow the step."""
         shift = np.minimum(strips.of(strips.spreads, strip)[:, None], values / 2)
-        return np.asarray(unit / (values - shift))
+        return np.asarray(seen.unit / (values - shift))
 
     def stepped(strip: int, w: Array, residuals: Array) -> Array:
         return np.asarray(w + residuals * lengths(strip), np.float32)
 
-    residuals = mixed(blocks, np.vstack([-along, np.eye(width)]) @ turn)
-    residuals = await _shrunk(strips, residuals, product.variances)
-    w = strips.kept(mapped(width, stepped, mixed([scouts.w], turn), residuals))
+    w = strips.kept(mapped(len(values), stepped, mixed([scouts.w], seen.turn), seen.residuals))
     await strips.made(w)
     scouts.drop()
-    return _Scouts(w, values, lambda strip: product.variances(strip) * np.square(lengths(strip)))
+    return Scouts(w, values, lambda strip: seen.variances(strip) * np.square(lengths(strip)))
 
 
 def with_whole_trends(found: Ritz, m: int, count: int) -> tuple[Array, Array]:
@@ -573,7 +599,7 @@ def with_whole_trends(found: Ritz, m: int, count: int) -> tuple[Array, Array]:
 async def _merged(
     strips: Strips,
     old: Estimate,
-    scouts: list[_Scouts],
+    scouts: list[Scouts],
     exposure: float,
     capped: bool,
     rising: int = 0,

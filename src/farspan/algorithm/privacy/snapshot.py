@@ -29,6 +29,8 @@ from farspan.errors import Refused
 from farspan.kernels.rows import rewrite
 
 _LONGEST = 2.0**16  # times the bound: what a row counts for in the site's own figures
+_MOST_COUNTS = 3
+_REPLANNED = 0.75  # of what is left: the most that a job plans for, once it must count again
 _DWARFED = 1 / 8  # other values over the centred ones, under which those get larger units
 
 
@@ -68,11 +70,8 @@ class BoundedSnapshot(Snapshot):
             self.idf = await self._idf(outlet, filled)
         matrix = self._weighted(raw)
 
-        shards, lengths, both = raw.raw.units, _sizes(matrix, 0, 1), _sizes(matrix, 0, 2)
-        survey = bound and await surveyed(outlet, shards, both, bound)
-        if not survey or (survey.outgrown and not job.model.row_bound):
-            bound = picked_bound(outlet, await length_histogram(outlet, "lengths", shards, lengths))
-            survey = await surveyed(outlet, shards, both, bound)
+        shards, lengths = raw.raw.units, _sizes(matrix, 0, 1)
+        survey = await self._survey(outlet, matrix, bound)
         await self._note_bounded(shards, lengths, survey.row_bound, int(size[0]))
 
         exponent = -math.frexp(survey.row_bound)[1]
@@ -86,30 +85,56 @@ class BoundedSnapshot(Snapshot):
         rows = await self._rows(columns, matrix, int(size[0]), None)
         return await site.compute(Strips, rows, job, source, outlet, survey, counted, support)
 
+    async def _survey(self, outlet: Outlet, matrix: Matrix, bound: float | None) -> Survey:
+        """Under the model's or the parent's `bound`. The latter stays only while it fits."""
+        shards, lengths, both = matrix.raw.units, _sizes(matrix, 0, 1), _sizes(matrix, 0, 2)
+        old = await surveyed(outlet, shards, both, bound) if bound else None
+        if old and (self._job.model.row_bound or not (old.outgrown or old.oversized)):
+            return old
+        found = await length_histogram(outlet, "lengths", shards, lengths)
+        picked = picked_bound(outlet, found)
+        if old and picked <= old.row_bound and not (old.oversized and 2 * picked <= old.row_bound):
+            return old
+        new = await surveyed(outlet, shards, both, picked)
+        return new._replace(shrunk=min(picked / (bound or picked), 1))
+
     async def _counted(
         self, outlet: Outlet, survey: Survey, matrix: Matrix
     ) -> tuple[Survey, Items]:
         """A column such as years would set the noise of all, so its mean is taken off first.
 
-        One such as incomes still would, and so is also scaled down for the count.
+        One such as incomes still would, and so is also scaled down for the count. A night begins
+        with its parent's means, and counts again if those made up most of the rows' squares.
         """
-        site, job, none = self._site, self._job, np.zeros(self._job.columns)
+        site, job = self._site, self._job
         old = await items.of_parent(site, job, self._source, outlet.rows)
-        sums = partial(bounded.item_sums, matrix)
+        old = old.times(np.array(survey.shrunk)) if survey.shrunk < 1 else old  # or all would leave
         offsets = await site.compute(items.offsets, outlet, old[0], survey)
-        if not offsets.any():
-            counted = await items.counted(outlet, job, survey, sums, old, none)
-            if not job.layout.inherited:
-                offsets = await site.compute(items.offsets, outlet, counted.mean, survey)
-            if not offsets.any():
-                return survey, counted
+        for _ in range(_MOST_COUNTS):
+            if offsets.any():
+                about, counted = await self._centred_count(outlet, survey, matrix, old, offsets)
+            else:
+                about, sums = survey, partial(bounded.item_sums, matrix)
+                counted = await items.counted(outlet, job, survey, sums, old, offsets)
+            used, offsets = offsets, await site.compute(items.offsets, outlet, counted.mean, survey)
+            is_off = np.square(offsets - used).sum() > about.mean_square / 2
+            if not is_off or (used.any() and not job.layout.inherited):
+                break
+            outlet.usual = min(outlet.usual, _REPLANNED * outlet.left)
+        return about, counted
+
+    async def _centred_count(
+        self, outlet: Outlet, survey: Survey, matrix: Matrix, old: items.Known, offsets: Array
+    ) -> tuple[Survey, Items]:
+        """Of the rows less the `offsets`."""
+        job, name = self._job, f"centred at {outlet.planned}"
         full, bound = np.flatnonzero(offsets), survey.row_bound
         shards, within = matrix.raw.units, bounded.within(matrix, bound)
 
         @cache
         def centred(factor: float) -> Matrix:
             change = partial(_centred, offsets, factor)
-            return within.rewritten(f"centred by {factor}", change, releases=False)
+            return within.rewritten(f"{name} by {factor}", change, releases=False)
 
         async def survey_of(factor: float) -> Survey:
             found = await of_centred(outlet, shards, _sizes(centred(factor), 0, 2), bound)

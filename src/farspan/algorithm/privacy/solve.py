@@ -1,77 +1,57 @@
 """A private job from its first releases on: whether its result may be published, and as what."""
 
+import math
+
 import numpy as np
 
 from farspan.accountant import DELTA, epsilon_of
 from farspan.algorithm.parent import read_parent
-from farspan.algorithm.privacy import ceilings, check, decay, forecast, state, variances
+from farspan.algorithm.privacy import ceilings, check, decay, hidden, state, variances
 from farspan.algorithm.privacy.course import ENOUGH, Course
 from farspan.algorithm.privacy.estimate import Estimate
 from farspan.algorithm.privacy.passes import Frame
-from farspan.algorithm.privacy.price import Price
 from farspan.algorithm.privacy.strips import Strips
 from farspan.algorithm.publish import Components
 from farspan.arrays import Array
 from farspan.dataflow.blocks import Block, Deferred, mapped
-from farspan.specs import Privacy, Quality
+from farspan.specs import Privacy, Solution
 
 _KEPT_IN_FRAME = 0.5  # of a direction
-_NAMED = 5  # columns, in a refusal
+_HIDDEN_ROWS = 30  # more than a night overlooks among its farthest
 
 
 async def solve(strips: Strips) -> Components:
     """Refuses the job if its forecast or its measured cost is over the limit, or if it decayed."""
     source, warm = strips.source, strips.job.layout.inherited > 0
+    parent = await source.parent_solution() if warm else None
     await strips.measure()
-    with strips.outlet.keeping(check.share(strips)):
-        course = Course(strips, await source.parent_solution() if warm else None)
-        found, measured = await course.run()
-    hidden = await check.hidden(
-        strips, course.probes, found.frame, course.outside.level, measured.cost
+    if len(strips.items.full) and (length := _distance_bound(strips, parent)) < strips.farthest:
+        await strips.bound_distances(length)
+    with strips.outlet.keeping(hidden.share(strips)):
+        course = Course(strips, parent)
+        found, checked = await course.run()
+    checked = await check.accepted(
+        strips, course.probes, found.frame, course.outside.level, checked
     )
-    more = (1 - measured.cost) * _share(hidden.gain, found.frame.values[: strips.k])
-    remedy = _remedy(strips, more > measured.cost)
-    measured = measured._replace(cost=measured.cost + more)
-    forecast.refuse_if_dear(strips, measured.cost, measured.cost, remedy)
+    measured = checked.price
     if not warm:
         found = decay.without_noise(found, course.variances, measured.cost)
-    components = await _components(course, found, measured, hidden)
+    components = await _components(course, found, checked)
     await decay.refuse_if_decayed(strips, found.frame, course.variances, measured.cost)
     return components
 
 
-def _share(gain: float, values: Array) -> float:
-    """What components with those values miss, if exact PCA has that `gain` over them."""
-    gain = max(gain, 0)
-    return gain / (gain + float(values.sum()) or 1)
+def _distance_bound(strips: Strips, parent: Solution | None) -> float:
+    """Well beyond the rows that show, unless a night could not rule out a crowd out there."""
+    longest, rows = strips.shape.longest, strips.n / _HIDDEN_ROWS
+    harmless = math.sqrt(min(parent.explained_variance) * rows) if parent else math.inf
+    return float(np.clip(harmless * strips.scale, longest, 2 * longest))
 
 
-def _remedy(strips: Strips, is_hidden: bool) -> str:
-    """What may lower a job's cost, given whether most of that `is_hidden` from the solver."""
-    causes, full = [], strips.items.full
-    if is_hidden and len(full):
-        columns = ", ".join(map(str, full[:_NAMED])) + ", ..." * (len(full) > _NAMED)
-        causes.append(
-            "Some rows lie much further from the mean than the rest, and the row bound does not "
-            f"clip them, because columns with large means ({columns}, counted from 0) make every "
-            "row long. Subtract those columns' typical values before loading, or remove such rows"
-        )
-    elif is_hidden:
-        causes.append(
-            "Some rows have large values in items that seem too rare to get loadings. A model "
-            "with --values log1p gives those less weight"
-        )
-    if strips.job.layout.inherited:
-        causes.append("If the rows have changed much, a job with --cold may cost less")
-    return "".join(f". {each}" for each in causes)
-
-
-async def _components(
-    course: Course, found: Estimate, measured: Price, hidden: check.Hidden
-) -> Components:
+async def _components(course: Course, found: Estimate, checked: check.Checked) -> Components:
     strips, outlet, job = course.strips, course.outlet, course.job
     n, k, items, survey, frame = strips.n, strips.k, strips.items, strips.survey, found.frame
-    values, unseen = frame.values, max(course.watch.unseen, hidden.unseen)
+    values = frame.values
     learned = items.learned * strips.support.shown
     assert found.ratings
 
@@ -87,30 +67,13 @@ async def _components(
         whole[strips.places(strip)] = own
         return whole
 
-    def resolved(strip: int, own: Array) -> Array:
-        mass = strips.of(items.tonight, strip) / (n * survey.row_bound)
-        return np.array([np.count_nonzero(own), mass @ (own[:, 0] > 0)])
-
     along_parent = await _along_parent(course, found.frame) if job.has_parent else None
-    sum_error = await check.sum_error(strips, hidden.farthest) if job.settings.centre else 0.0
-    count, mass = await strips.sum(resolved, found.ratings)
+    quality = await check.quality(
+        strips, found, checked, course.variances, course.rounds, course.missed
+    )
     w = strips.kept(frame.w)
     rated = found.ratings, _earlier_ratings(course)
-    checked = await ceilings.lowered(strips, course.probes, w, values, *rated, measured)
-    history = np.array(course.rounds)
-    quality = Quality(
-        missed_estimate=course.missed,
-        residuals=measured.residuals.tolist(),
-        history=(history / history[-1] * values[:k].sum() / (course.variances.trace or 1)).tolist(),
-        privacy_cost=measured.cost,
-        unseen_cost=_share(unseen - float(values[:k].min()), values[:k]),
-        exposure=outlet.exposure,
-        resolved_items=float(count / job.columns),
-        resolved_entries=float(np.clip(mass * n * survey.row_bound / (items.total or 1), 0, 1)),
-        variance_error=course.variances.error,
-        total_variance_error=course.variances.trace_error,
-        mean_noise=sum_error / n,
-    )
+    lowered = await ceilings.lowered(strips, course.probes, w, values, *rated, checked.price)
     epsilon = epsilon_of(outlet.mu_squared)
     privacy = Privacy(
         row_bound=survey.row_bound,
@@ -119,6 +82,9 @@ async def _components(
         delta=DELTA,
         mu_squared=outlet.mu_squared,
         mass_noise=items.kept_noise / n,
+        distance_bound=strips.distance_bound,
+        centre=[(int(j), float(items.mean[j])) for j in items.full if strips.distance_bound],
+        has_far_rows=checked.has_far_rows,
     )
     return Components(
         mapped(k, lambda _, own: own[:, :k], w),
@@ -126,7 +92,7 @@ async def _components(
         quality,
         trace=course.variances.trace,
         spares=mapped(strips.m + 4, kept, found.table),
-        reliability=mapped(1, ratings, checked),
+        reliability=mapped(1, ratings, lowered),
         places=strips.places,
         along_parent=along_parent,
         spare_values=values[k:],

@@ -57,6 +57,7 @@ class Strips:
     """Units are those of the products. A block over the strips has the crossing items' lines."""
 
     shape: Shape
+    distance_bound: float | None = None  # in the rows' own units
     loud = False  # whether noise drowns most items
 
     def __init__(
@@ -102,8 +103,8 @@ class Strips:
 
     async def measure(self) -> None:
         """Call it once, before the first pass."""
-        outlet, value = self.outlet, self.survey.value_bound * self.scale
-        self.lines = bounded.Lines(self.rows, self.places, self.scales, self.support, value)
+        outlet, self.lines = self.outlet, self._lines()
+        self.unbounded_sizes = self.lines.sizes  # which `bound_distances` leaves as they are
 
         def sizes(_: int, own: Array) -> Array:
             return np.column_stack([own[:, 0], own[:, 3], own[:, 2] / own[:, 3].clip(1e-300)])
@@ -116,6 +117,29 @@ class Strips:
         reach = peaks.quantile(0.5, bound) * max(roots.quantile(0.5) / math.sqrt(breadth), 1)
         longest = _MARGIN * lengths.highest(bound) if len(self.items.full) else bound
         self.shape = Shape(breadth, reach, min(lengths.quantile(_LONG, bound), longest), longest)
+
+    async def bound_distances(self, length: float) -> None:
+        """Scales every longer centred row down to that. Call it just after `measure`."""
+        rows, self.distance_bound = self.rows, length / self.scale
+        matrix = bounded.within(rows.matrix, length / rows.scale)
+        known = self.site, self.job, rows.columns, rows.count
+        self.rows = await Rows.of(*known, matrix, rows.scale, None)
+        self.lines = self._lines()
+
+    @property
+    def farthest(self) -> float:
+        """The length to which every row is held, once its full columns have been centred."""
+        return self.distance_bound * self.scale if self.distance_bound else self.unbounded
+
+    @property
+    def unbounded(self) -> float:
+        """The same by the row bound alone."""
+        offset = math.sqrt(np.square(self.items.mean[self.items.full]).sum())
+        return float((self.survey.row_bound + offset) * self.scale)
+
+    def _lines(self) -> bounded.Lines:
+        value = self.survey.value_bound * self.scale
+        return bounded.Lines(self.rows, self.places, self.scales, self.support, value)
 
     def places(self, strip: int) -> Array:
         """A strip's crossing items, counted from its first."""

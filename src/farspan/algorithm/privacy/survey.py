@@ -15,7 +15,6 @@ _OCTAVES = 200  # on either side of 1, within which a bound can be picked
 # could make a component that no release can find.
 _ABOVE = 48, 0.005
 _NO_BOUND = 8.0  # for rows so few that no histogram shows them
-_OUTGROWN = 0.1  # of the rows: over their parent's bound, from which a night picks another
 _WHOLE_VALUES = 0.995  # of the rows, whose values the moments take as they are
 _HAIR = 1 + 1e-6  # so that rounding does not put values of 1 just above their bin
 _MARGIN = 1.25
@@ -39,12 +38,14 @@ class Survey(NamedTuple):
 
     row_bound: float
     bounded_share: float
-    outgrown: bool
+    outgrown: bool  # whether more rows are over the bound than a picked one leaves
+    oversized: bool  # whether the rows seem to end under half of the bound
     value_bound: float  # on what a row adds to an item's sum
     cut_off: float  # the most that this takes from one sum, as by `Histogram.excess`
     usual_value: float
     mean_square: float  # of a row
     tails: tuple[Tail, ...] = ()  # of centred rows, and then of any part with a bound of its own
+    shrunk: float = 1  # the bound over the parent's, if it is lower
 
     def beside(self, others: "Survey", factor: float) -> "Survey":
         """That of the `others`, with room in each row for one of these times the `factor`."""
@@ -96,7 +97,10 @@ async def surveyed(outlet: Outlet, shards: list[int], sizes: Block, row_bound: f
     return Survey(
         row_bound,
         float(np.clip(over / outlet.rows, 0, 1)),
-        over - _SURE * lengths.deviation > _OUTGROWN * outlet.rows,
+        over - _SURE * lengths.deviation
+        > max(_ABOVE[1] * outlet.rows, min(2 * _ABOVE[0], outlet.rows / 10)),
+        # The more rows the noise hides, the further a tail may reach beyond those that show.
+        2 * lengths.highest() * max(_SURE * lengths.deviation / _ABOVE[0], 1) <= 1,
         value * row_bound,
         peaks.excess(value, 1) * row_bound,
         min(math.sqrt(square * outlet.rows / max(outlet.entries, 1)), value * row_bound),

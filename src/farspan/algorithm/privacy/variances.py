@@ -55,6 +55,7 @@ _LIKELY = 2  # deviations, from which an expected difference is acted on
 _SURE = 3  # the same, for any other
 _COVERED = 4.5  # deviations, which a stated error covers
 _DWARFED = 20  # times a value: a deviation beside which no try says anything of it
+_FALLEN = 0.7  # of its parent's value: a night's that is in doubt
 _LEAST_GAIN = 1 / 8  # of a night's difference from its parent, if noise may be all of that
 
 
@@ -124,6 +125,7 @@ async def measured(
             chance = await _of_rare_items(strips, frame, min(made.hidden_rows, n / 2))
             lowest = np.minimum(_UNDERCOUNT * chance, expected)
             values[:-1] = np.maximum(expected + gains * moves, lowest)
+        values[:-1] = await made.unless_cut(values[:-1], np.minimum(expected, most) * ~is_unfit)
     low = tries.low.max(axis=0) - outside - doubt
     high = tries.high[0] - outside + doubt
     live = np.r_[frame.mix.any(axis=0), True]
@@ -201,6 +203,27 @@ class _Tries:
             await self._raise_caps(last)
         self._z.drop()
         return _stacked(self._made)
+
+    async def unless_cut(self, values: Array, before: Array) -> Array:
+        """The values, unless they have fallen far from those `before` only through their caps.
+
+        A night's histograms do not show a heavy tail. So a try without caps judges such falls.
+        """
+        first, fallen = self._made[0], values < _FALLEN * before
+        fallen &= first.high[:-1] > before
+        gap, cap = _length((before - values)[fallen]), first.caps[0]
+        if not fallen[self._components].any():
+            return values
+        least = float(self._exposure_for(cap, np.array(gap)))  # at which a try says anything
+        most = min(_RAISED * _ONE_TRY * self._outlet.left, self._dearest)
+        if least > most:
+            return values
+        exposure = min(least * (3 * _SURE) ** 2, most)
+        whole = await self._try(first.caps, self._frame.values, exposure, exposure)
+        seen, noise = whole.values[:-1], whole.deviations[:-1]
+        if _length((seen - values)[fallen]) < _length((seen - before)[fallen]):
+            return values
+        return np.where(fallen, np.minimum(before, seen + _SURE * noise).clip(values), values)
 
     async def _raise_caps(self, base: _Try) -> None:
         """Closes in on caps that just hold the crowd which the `base` has cut.
@@ -324,9 +347,7 @@ class _Tries:
     @property
     def _farthest(self) -> float:
         """The largest such squared distance. A row's squared scores add up to no more."""
-        strips, items = self._strips, self._strips.items
-        longest = (strips.survey.row_bound + _length(items.mean[items.full])) * strips.scale
-        return float(np.square(longest + _length(self._centre + self._shift)))
+        return float(np.square(self._strips.farthest + _length(self._centre + self._shift)))
 
     @property
     def _can_go_on(self) -> bool:
