@@ -1,14 +1,8 @@
 """Known issues of a private version's variances and ratings. The README lists each."""
 
-from contextlib import suppress
-
-from farspan.errors import Refused
-from farspan.sim.chain import Chain
 from tests.known.test_small_crowds import known
-from tests.privacy.test_drowned_items import long_tail
 from tests.privacy.test_figures import private
 from tests.privacy.test_fresh_jobs import run  # noqa: F401
-from tests.privacy.test_price import ANY_COST
 from tests.privacy.test_variances import errors, smooth_and_spiky, tastes, with_spikes
 
 
@@ -32,12 +26,3 @@ def test_nights_measure_variances_that_lie_partly_in_ten_rows_to_a_fifth():
 def test_ratings_are_not_far_too_low(run):  # noqa: F811
     for seed in 8000, 8008, 8011:
         assert "underrated" not in run(seed).faults
-
-
-@known("noise drowns the variances of few rows, and only nights are checked for that")
-def test_a_repeated_cold_job_on_few_rows_keeps_its_variances_under_a_strict_epsilon():
-    sites, chain = long_tail(), Chain(epsilon=4)
-    for _ in range(2):
-        with suppress(Refused):
-            chain.night(sites, 16, ANY_COST, secret=215)
-    assert errors(sites, chain.job(sites, 16, ANY_COST, secret=215))[0] < 0.7

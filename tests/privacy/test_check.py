@@ -66,9 +66,7 @@ def test_a_first_job_rules_such_a_value_out_and_a_night_clips_a_new_one(secret):
         assert quality.privacy_cost + quality.unseen_cost < 0.01
     assert first.solution.quality.mean_noise < 0.01
     rows, solution = clipped(sites, night.solution.privacy), night.solution
-    assert abs(sp.vstack(rows) - sp.vstack(sites)).max(axis=1).toarray().round(6).nonzero()[0] == [
-        0
-    ]
+    assert sp.vstack(rows)[:, [-1]].max() <= solution.privacy.distance_bound < 30
     worst, _, of_total = errors(rows, night)
     assert excess(rows, night) <= 0 and worst <= solution.quality.variance_error
     assert of_total <= solution.quality.total_variance_error

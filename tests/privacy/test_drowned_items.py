@@ -1,5 +1,6 @@
 """Where noise drowns nearly every item, it is not published as their loadings."""
 
+from contextlib import suppress
 from itertools import islice
 
 import numpy as np
@@ -56,6 +57,15 @@ def test_nights_keep_the_variances_of_items_whose_rows_no_histogram_shows(secret
 def test_two_weeks_of_nights_on_few_rows_publish_true_variances_or_are_refused(secret):
     for result in versions(sites := long_tail(), secret, 14):
         assert errors(sites, result)[0] < 0.7
+
+
+def test_a_repeated_cold_job_on_few_rows_publishes_true_variances_or_none():
+    sites, chain = long_tail(), Chain(epsilon=4)
+    for _ in range(2):
+        with suppress(Refused):
+            chain.night(sites, 16, ANY_COST, secret=215)
+    result = chain.job(sites, 16, ANY_COST, secret=215)
+    assert not result.components.any() or errors(sites, result)[0] < 0.7
 
 
 def test_masses_that_are_all_noise_do_not_prove_their_items_unused():

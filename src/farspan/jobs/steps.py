@@ -6,7 +6,13 @@ The counts follow the two solvers in `algorithm/`. tests/jobs/test_steps.py comp
 from typing import NamedTuple
 
 from farspan.algorithm.layout import SCOUTS, Layout
-from farspan.runtime.estimate import OPENING_PASSES, SEARCH_PASSES, Estimate
+from farspan.runtime.estimate import (
+    CHECK_PASSES,
+    CHECK_WIDTH,
+    OPENING_PASSES,
+    SEARCH_PASSES,
+    Estimate,
+)
 
 # Each pair is of a cold job and of a warm one.
 _OPEN_PROBES = 80, 108
@@ -94,11 +100,16 @@ def _private(layout: Layout, expected: Estimate, entries: int) -> Steps:
             Repeated(1, _PRIVATE_PROBES),
             Repeated(2 * wide + warm, layout.m),
             Repeated(2 * narrow + _PRICE_PRODUCTS[warm], SCOUTS),
+            Repeated(2 * CHECK_PASSES, CHECK_WIDTH),
         ],
-        passes=[Repeated(wide, layout.m), Repeated(narrow, SCOUTS)],
+        passes=[
+            Repeated(wide, layout.m),
+            Repeated(narrow, SCOUTS),
+            Repeated(CHECK_PASSES, CHECK_WIDTH),
+        ],
         mixes=wide * layout.m**2,
         stack=0,
         cubes=wide * layout.m**3,
-        trips=_PRIVATE_TRIPS[warm] + _TRIPS_PER_PASS * (wide + narrow),
+        trips=_PRIVATE_TRIPS[warm] + _TRIPS_PER_PASS * (wide + narrow + CHECK_PASSES),
         value_bytes=2 if entries <= _MOST_FINE_ENTRIES else 1,
     )

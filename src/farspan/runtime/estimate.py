@@ -32,8 +32,8 @@ _LARGE_COLD_BITS = 0.75  # over the usual, since its first passes have no masks
 _LOUD, _LOUD_SPARES = 0.1, 2  # from which a job keeps few spares, and seeks no trend
 _LEAST_HELD = 0.1  # by the components, of the variance of long rows
 OPENING_PASSES = 2, 1  # before its rounds, cold and warm
-_CHECK_PASSES = 8  # the check makes half as many, of twice the width
-SEARCH_PASSES = 4 + _CHECK_PASSES, _CHECK_PASSES  # of `SCOUTS` directions
+SEARCH_PASSES = 4, 0  # of `SCOUTS` directions
+CHECK_PASSES, CHECK_WIDTH = 4, 8  # of the search that every job makes
 _CHEAP = 1e-5, 0.03  # loudnesses that need no masks, in a small job and in a large one
 _MASKED_BITS = 7.5, 0.8  # for a value, up and down; and for each doubling of an item's entries
 _NOISED_BITS = 7
@@ -128,10 +128,10 @@ def _private(layout: Layout, warm: bool, data: Data) -> _Work:
     rounds = 0.0 if warm else _cold_rounds(layout, loudness, _evenness(items, picks))
     searched = SEARCH_PASSES[warm] * SCOUTS
     if loudness > _LOUD:
-        width, searched = min(width, layout.k + _LOUD_SPARES), _CHECK_PASSES * SCOUTS
+        width, searched = min(width, layout.k + _LOUD_SPARES), 0
     if layout.settings.rounds is not None:
-        rounds, searched = layout.settings.rounds, _CHECK_PASSES * SCOUTS
-    directions = (OPENING_PASSES[warm] + rounds) * width + searched
+        rounds, searched = layout.settings.rounds, 0
+    directions = (OPENING_PASSES[warm] + rounds) * width + searched + CHECK_PASSES * CHECK_WIDTH
 
     items, picks = data.popularity.items, data.popularity.shares * data.entries  # unused ones too
     if not layout.small:

@@ -18,15 +18,15 @@ from farspan.algorithm.privacy.variances import Variances
 from farspan.arrays import Array
 from farspan.dataflow.blocks import Block, Deferred, mapped
 from farspan.errors import Refused
-from farspan.specs import Solution
+from farspan.specs import COST_FACTOR, Solution
 
 _UNPROVEN = 0.95  # a cost, from which the final check has found next to nothing in the components
 _LOWEST, _HIGHEST = 0.5, 1.4  # a variance, over what the parent has along its component
 
 
 def without_noise(found: Estimate, measured: Variances, cost: float) -> Estimate:
-    """A first job's result, with no item resolved if its components may be all noise."""
-    if not (measured.is_noise and cost > _UNPROVEN and found.ratings):
+    """A result with no item resolved, if its cost allows any miss and a variance is noise."""
+    if not (measured.is_noise and COST_FACTOR * cost >= 1 and found.ratings):
         return found
     frame = found.frame._replace(mix=0 * found.frame.mix, values=0 * found.frame.values)
     return Estimate(found.table, frame, mapped(1, lambda _, own: 0 * own, found.ratings))

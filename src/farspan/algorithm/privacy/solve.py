@@ -34,7 +34,7 @@ async def solve(strips: Strips) -> Components:
         strips, course.probes, found.frame, course.outside.level, checked
     )
     measured = checked.price
-    if not warm:
+    if not parent or not any(parent.explained_variance):  # or else it has variances to keep
         found = decay.without_noise(found, course.variances, measured.cost)
     components = await _components(course, found, checked)
     await decay.refuse_if_decayed(strips, found.frame, course.variances, measured.cost)

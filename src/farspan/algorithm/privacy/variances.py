@@ -77,7 +77,7 @@ class Variances(NamedTuple):
     error: float | None  # the most that a component's is off, relatively
     trace_error: float | None  # the same
     is_blind: bool  # whether this is a night whose histogram may hide all of a component's rows
-    is_noise: bool  # whether the noise on some component's value dwarfs what the passes found
+    is_noise: bool  # whether some component's noise tops its value, or dwarfs what the passes found
 
 
 class _Try(NamedTuple):
@@ -144,7 +144,7 @@ async def measured(
     error, trace_error = (
         _relative(values[part], low[part], high[part], miscount) for part in (slice(k), [-1])
     )
-    is_noise = (deviations[:k] > _DWARFED * frame.values[order[:k]]).any()
+    is_noise = (deviations[:k] > np.minimum(values[:k], _DWARFED * frame.values[order[:k]])).any()
     figures = float(values[-1]), error, trace_error, is_blind, bool(is_noise)
     return found, Variances(values[:-1], deviations[:-1], *figures)
 
