@@ -143,6 +143,11 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [`mean_noise` allowed for rows that were not there](bug-mean-noise-was-vague.md)
 - [A hopeless job published noise as its variances](bug-noise-was-published-as-variances.md)
 - [One far row went unpriced, and nights forgot several](bug-one-far-row-went-unpriced.md)
+- [Nights beside a column of years could miss a whole component](bug-nights-beside-years.md)
+- [Nights kept a row bound, a centre and a lookout that no longer fitted](bug-nights-kept-a-stale-scale.md)
+- [Nights priced trends that were not there](bug-trends-that-were-not-there.md)
+- [Dear jobs published variances that were under their own noise](bug-variances-under-their-noise.md)
+- [A fresh search in every private job](fresh-search.md)
 
 </details>
 

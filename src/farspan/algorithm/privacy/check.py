@@ -113,8 +113,8 @@ async def quality(
         exposure=strips.outlet.exposure,
         resolved_items=items,
         resolved_entries=entries,
-        variance_error=variances.error,
-        total_variance_error=variances.trace_error,
+        variance_error=None if checked.has_far_rows else variances.error,
+        total_variance_error=None if checked.has_far_rows else variances.trace_error,
         mean_noise=error / strips.n,
     )
 

@@ -241,6 +241,8 @@ class Outlet:
             exposure = min(exposure, _ONE_EARLY * self.left_for_forecast)
         if self._kept:
             exposure = min(exposure, _ONE_LATE * (self.most - self._kept - self.planned))
+        if exposure > (left := self.most - max(self.planned, self.exposure)) > 0:
+            exposure = left / 2  # a job that has met surprises ends with more noise
         breadth = self.count_breadth if kind in ("fill", "moments") else self.breadth
         spread = bound / math.sqrt(breadth)  # in a pass, that is the line's bound but for rounding
         deviation = (line if math.isclose(line, spread) else max(line, spread)) / math.sqrt(
