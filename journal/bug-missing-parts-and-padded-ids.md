@@ -4,7 +4,7 @@
 
 | how it showed | cause | fix |
 | --- | --- | --- |
-| A Spark part was gone, but its `.crc` and `_SUCCESS` were there. `--full` dropped its users, and `nightly` corrected an archived night to no rows. | Only files that exist were compared with their checksums. | A folder is refused if checksums lack their file, and fit no other. Files that are named beside them may drop no user. |
+| A Spark part was gone, but its `.crc` and `_SUCCESS` were there. `--full` dropped its users, and `nightly` corrected an archived night to no rows. | Only files that exist were compared with their checksums. | A folder is refused if checksums lack their file, and fit no other. If the files are named, or one may have been joined from the parts, it loads but may drop no user. |
 | An erasure from `id,account_id,email` took `account_id`. | A bare `id` did not count as a rival. | It does, unless the other column is called `user` or `user_id`. |
 | An erased `ann` came back from Parquet with three spaces after her name. | A CHAR(n) column is trimmed in CSV, but not in typed tables. | Users' ids that spaces fill to the longest one's length need `--verbatim-ids`. Trimming them would part them from rows that are already stored. |
 | A sound `sales_data_01.csv` was refused as cut, beside a file with only a header. | Its name passed for DuckDB's, and the header for a line that the writer had ended. | DuckDB's names must start with `data_`, and a bare header is no evidence. |

@@ -22,4 +22,4 @@ We compared the options on pooled fits, one run each. A cell has the shares of h
 
 **Test.** The last of `tests/scores/test_outliers.py`. `tests/known/test_signals.py` has what is left.
 
-**Cost.** Up to 0.1% more of the honest rows reach 3.
+**Cost.** More honest rows reach 3. In a review's worst of 16 generated sets, their share rose from 0.05% to 0.50% under an allowance of 0.5.

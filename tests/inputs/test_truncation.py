@@ -135,10 +135,13 @@ def test_a_part_that_has_left_its_checksums_behind_is_missed(tmp_path):
     (tmp_path / SPARK(0)).unlink()
     (tmp_path / SPARK(1)).rename(tmp_path / "plays.csv")
     assert read(tmp_path) == ROWS
-    other = write(tmp_path, "staff.csv", "u3,7,1\n")
     for name in SPARK(2), "plays.csv":
         (tmp_path / name).unlink()
-        assert open_full(other)[0].doubts
+        other = write(tmp_path, "joined.csv", "u3,7,1\n")
+        assert open_full(other)[0].doubts and open_full(tmp_path)[0].doubts
+    other.unlink()
+    for left in {}, {SPARK(1): ENDED}:
+        export(tmp_path, left)
         with pytest.raises(BadInput, match="has that file's checksums"):
             read(tmp_path)
 

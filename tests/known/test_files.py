@@ -14,3 +14,17 @@ def known(reason):
 def test_a_lone_text_file_that_is_cut_within_a_value_is_refused(tmp_path):
     with pytest.raises(BadInput):
         read(write(tmp_path, "plays.csv", "user,item,plays\nann,jazz,123\n"[:-2]))
+
+
+@known("a sound export has the same files, and this load would drop no row")
+def test_an_emptied_first_part_without_checksums_is_refused(tmp_path):
+    for name, text in {"part-00000.csv": "", "part-00001.csv": "u1,7,1\n", "_SUCCESS": ""}.items():
+        write(tmp_path, name, text)
+    with pytest.raises(BadInput):
+        read(tmp_path)
+
+
+@known("a title looks the same")
+def test_a_list_of_phrases_that_occur_nowhere_else_is_refused(tmp_path):
+    with pytest.raises(BadInput):
+        read(write(tmp_path, "plays.csv", "user,item\nann,Miles Davis|John Coltrane\n"))

@@ -155,7 +155,9 @@ class Walker:
             check_plain(place, listing)
             unfinished.check_finished(place, listing)
             if gone := part_gone(place, listing):
-                raise BadInput(f"{gone}; copy it again, or if it should not count, remove those")
+                if all(f".{name}.crc" in listing for name in _shown(place, listing)):
+                    raise BadInput(f"{gone}; copy it again, or to load without it, remove those")
+                self.doubts.add(gone)  # another file may have been joined from the parts
             manifests = manifests_in(place, listing)
             for manifest in manifests:
                 del listing[manifest.file.path.name]
