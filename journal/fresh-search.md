@@ -18,4 +18,4 @@ The trials below are nights on `clubs` of `tests/privacy/test_check.py`, where 2
 
 **Cost.** A quiet night makes four more narrow passes, and one more small release. In one process, the median night of 543 small generated jobs went from 1.4 to 2.5 CPU seconds, and the median cold job from 2.9 to 3.7. That was at a width of 12, on a busy machine. Large jobs were not timed.
 
-**Still open.** The night on which a steady taste passes two dozen ties can state 7 to 9% for a true 0.5%. A trend that grows by under twenty long rows a night is in too few rows for any pass: `trials.chain(20144, secret=1)` missed 0.98% and stated 0.16%.
+**Still open.** The night on which a steady taste passes two dozen ties can state 7 to 9% for a true 0.5%. A trend that grows by under twenty long rows a night is in too few rows for any pass: `trials.chain(20144, secret=1)` missed 0.98% and stated 0.16%. After many light users have joined, two nights of six missed 1.0 to 1.1% and stated 0.4 to 0.5%. The old allowance in `unseen_cost` covered much of both, though it refused nothing. The new figure is 0 there.

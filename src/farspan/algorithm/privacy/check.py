@@ -106,7 +106,7 @@ async def quality(
     captured = found.frame.values[: strips.k].sum() / (variances.trace or 1)
     return Quality(
         missed_estimate=missed,
-        residuals=checked.price.residuals.tolist(),
+        residuals=[] if checked.has_far_rows else checked.price.residuals.tolist(),
         history=(np.array(rounds) / rounds[-1] * captured).tolist(),
         privacy_cost=checked.price.cost,
         unseen_cost=checked.unseen,
