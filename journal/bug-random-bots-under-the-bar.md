@@ -16,10 +16,11 @@ We compared the options on pooled fits, one run each. A cell has the shares of h
 | a square root | 0.43%, 72% | 0.90%, 31% | 0.10%, 31% | 0.18%, 100% |
 | a logarithm, scaled at the quartile | 1.03%, 92% | 0.79%, 45% | 0.53%, 61% | 0.68%, 100% |
 | scaled at the decile | 0.52%, 88% | 0.17%, 31% | 0.02%, 11% | 0.44%, 100% |
-| **that, less half a deviation** | 0.47%, 80% | 0.06%, 18% | 0, 0 | 0.15%, 100% |
+| that, less half a deviation | 0.47%, 80% | 0.06%, 18% | 0, 0 | 0.15%, 100% |
+| **less a whole one** | 0.41%, 60% | 0.02%, 16% | 0, 0 | 0.07%, 100% |
 
 **Not fixed.** Among faint tastes, and mostly under `private`, random bots still stay under 3. The options that listed a third of them on `faint` listed too many honest rows elsewhere.
 
 **Test.** The last of `tests/scores/test_outliers.py`. `tests/known/test_signals.py` has what is left.
 
-**Cost.** More honest rows reach 3. In a review's worst of 16 generated sets, their share rose from 0.05% to 0.50% under an allowance of 0.5.
+**Cost.** More honest rows reach 3. In a review's worst of 16 generated sets, their share rose from 0.05% to 0.50% under an allowance of 0.5. So it is now 1, and the worst of them has 0.29%.

@@ -18,7 +18,7 @@ _LENGTH_GROUPS, _LEAST_GROUP_ROWS = 4, 100
 _MOST_DEVIATIONS = 1e6
 _QUARTILE, _DECILE = 0.6745, 1.2816  # the upper ones, in deviations of a normal distribution
 _LONGEST_TAIL = 1.25  # a spread by the decile over that by the quartile; beyond, it is of bots
-_RATIO_ALLOWANCE = 0.5
+_RATIO_ALLOWANCE = 1
 _ITEM_STEP = 0.5  # a mean over n items has a spread of at least this over n
 
 
