@@ -423,6 +423,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Replaced machines came back, and stopped every job](bug-old-machines-came-back.md)
 - [The audit ledger hid the gap that a restore leaves](bug-the-audit-ledger-hid-its-gap.md)
 - [A wiped home answered a renewal before it knew of its loss](bug-a-wiped-home-renewed.md)
+- [A restored site asked for an erasure that it had](bug-a-held-erasure-stayed-listed.md)
 
 </details>
 

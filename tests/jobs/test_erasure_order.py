@@ -234,3 +234,15 @@ def test_a_witness_s_second_answer_may_add_older_steps(kept):
     for step in steps:
         site.send(*step)
     assert not site.replay().due() and site.outcome() == outcome
+
+
+def test_an_erasure_that_release_0_8_took_twice_is_not_listed_while_the_site_has_it():
+    """A dataset that was declared again took its old erasures anew."""
+    site = Site()
+    site.send("old", KEYS[:1], None)
+    site.send("back", KEYS[:1], DAYS[0])
+    site.bars.append(replace(site.bars[0], time_us=next(site.clock)))
+    site.send("lost", KEYS[1:2], None)
+    notes, site.bars = notes_of(site.bars), site.bars[:-1]
+    site.recall("witness", notes)
+    assert site.replay().due() == notes[-1:]

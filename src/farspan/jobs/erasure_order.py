@@ -20,7 +20,7 @@ from msgspec import Struct
 
 from farspan.errors import Conflict
 from farspan.rows.state import FOREVER_US, Bar
-from farspan.rows.table.erasures import unpacked
+from farspan.rows.table.erasures import barred, unpacked
 from farspan.rows.writing.readmitting import Order, Rival
 
 NOTE_BYTES = 128  # every note is padded to this
@@ -172,6 +172,7 @@ class Replay:
             (at + 1 for at, note in enumerate(notes) if note.entry not in ids), default=0
         )
         self._last = {note.digest: place for place, note in enumerate(notes) if not note.idle}
+        self._bars = bars
         self._named = {note.request for note, bar in own if not bar.repeats}
         places = {note.request: place for place, note in enumerate(notes)}
         self._sent: list[tuple[int, str, Bar]] = []  # each with its place in the order, and digest
@@ -263,7 +264,7 @@ class Replay:
             elif note.from_day:
                 missing = bool(due) or last_us[note.digest] < since_us
             else:
-                missing = _is_undone(bar, place, readmissions)
+                missing = _is_undone(bar, place, readmissions, self._bars)
             due += [note] * missing
             since_us = max(since_us, sent_us.get(place, 0))
         return due
@@ -289,10 +290,13 @@ def stand_in(past: Sequence[Note], readmission_id: str, digest: str, bars: Seque
     return readmission_id
 
 
-def _is_undone(erasure: Bar, place: int, readmissions: list[tuple[int, Bar]]) -> bool:
+def _is_undone(
+    erasure: Bar, place: int, readmissions: list[tuple[int, Bar]], bars: Sequence[Bar]
+) -> bool:
     """By an earlier readmission alone, which was repeated before the site knew their order."""
     since = [(at, bar.marks) for at, bar in readmissions if bar.time_us > erasure.time_us]
     if not (earlier := [marks for at, marks in since if at < place]):
         return False
     later = unpacked(marks for at, marks in since if at > place)
-    return bool(np.isin(np.setdiff1d(unpacked(earlier), later), unpacked([erasure.marks])).any())
+    admitted = np.intersect1d(np.setdiff1d(unpacked(earlier), later), unpacked([erasure.marks]))
+    return not barred(admitted, bars, date.max).all()
