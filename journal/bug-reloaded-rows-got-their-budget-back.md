@@ -1,24 +1,18 @@
 # Rows that were loaded again under a later day got their budget back
 
-**Found by** a review of promises that had been weakened. Release 0.4.0 kept this one, and [one ledger](one-ledger.md) gave it up.
+**Found by** a review of promises that had been weakened. Release 0.4.0 kept this one, and [one ledger](one-ledger.md) gave it up. **It is still open.**
 
-**How it showed.** An operator who loads the whole export under each new day shows the same rows to every job. The window freed each job's exposure all the same, so those rows bore 5.5 more in every window, without end.
+**How it shows.** An operator who loads the whole export under each new day shows the same rows to every job. The window frees each job's exposure all the same. Only the total epsilon counts it.
 
-**Cause.** The ledger knew rows only by their days.
+**Cause.** The ledger knows rows only by their days.
 
-**Fix.** Before a job gets its allowance, the site logs a sketch of up to 1,024 of its rows, and each day's payments keep that sketch. If tonight's sketch is like one of a day that has left the window, all payments that such rows bore count for as long as the rows are there. The pacing then thins the nights, status warns, and the refusal names the cause.
+**Attempt.** Commit 8d3f1384 logged a SimHash of up to 1,024 rows before each job. If about a quarter of them were the same as in a job that had left the window, that job's payments counted again. On real nodes, a site that reloaded its rows then had 6.16 spent, and one with new rows 1.88.
 
-| option | verdict |
-| --- | --- |
-| Hashes of single rows, as in 0.4.0 | Every erasure had to find them in the site log. |
-| The loads' fingerprints | One changed line defeats them. |
-| Pairs of user and item | Users who return to their favourites would use up a sound window. |
-| **The signs of a sum of one random vector for each whole row** | Chosen. It measures the share of equal rows, and holds nothing of any one row to erase. |
+An independent, model-run test showed that this was worse than the bug, so we undid it.
 
-The bar of a quarter is that of 0.4.0. With 4,096 signs, the estimate has a deviation of 0.025.
+- **It leaked.** The comparison had no noise, and decided an allowance that every site sees. At a site of ten rows, one row's items turned 3.0 into 1.78, even under `epsilon`.
+- **It refused ordinary nights.**
 
-**Cost.** A job on a window at a private site first folds up to about a million entries, and logs one more entry. That was not timed. A site that loads the same rows every day is now refused within three windows, until its admin renews the budget. No other job's allowance or bits change.
+Anything that is computed from rows and changes an allowance is a release. Another attempt must add noise to the comparison and pay for it, or let the operator declare that a load repeats earlier rows.
 
-**Left.** A copy of under a quarter of the rows is not recognised, nor one under other keys or columns. A restore forgets the sketches since its backup.
-
-**Test.** `tests/exposure/test_reloaded.py`.
+**Test.** `tests/known/test_ledger.py`.

@@ -22,4 +22,4 @@ A window frees a job's exposure when the days that it read have left. Rows that 
 | Compare the loads' fingerprints | One changed line defeats it. |
 | Free nothing while any earlier user remains | It ends the promise that a window frees the budget, since some users always remain. |
 
-A user who really does the same thing on two days gives the same bytes as a copy does. So no rule on the data can free the first case and charge the second. The total epsilon counts both. That holds for one row, but not for a whole export, which the ledger [now recognises](bug-reloaded-rows-got-their-budget-back.md).
+A user who really does the same thing on two days gives the same bytes as a copy does. So no rule on the data can free the first case and charge the second. The total epsilon counts both. [An attempt](bug-reloaded-rows-got-their-budget-back.md) to recognise whole exports failed.

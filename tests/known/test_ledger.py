@@ -1,5 +1,9 @@
 """What the default privacy limit still lets other sites learn."""
 
+from datetime import timedelta
+
+import pytest
+
 from farspan.sim.chain import Chain
 from tests.known.test_sites import known
 from tests.leak.rows import ANY_COST, generated
@@ -20,3 +24,13 @@ def test_two_jobs_around_an_erasure_do_not_show_the_row_s_length():
 
     first, *others = sites = generated(1500, 300, 10)
     assert entries(sites) - entries([first[1:], *others]) != first[:1].nnz
+
+
+@known("exposure goes by day, not by row")
+def test_rows_that_come_again_under_a_later_day_keep_their_exposure():
+    chain, rows = Chain(2), generated(1500, 300, 10)
+    first = chain.job(rows, 2, ANY_COST, policy="private")
+    chain.today += timedelta(4)
+    second = chain.job(rows, 3, ANY_COST, policy="private")
+    spent = sum(each.solution.quality.exposure for each in (first, second))
+    assert chain.ledger.spent() == pytest.approx(spent)

@@ -9,12 +9,10 @@ from msgspec.structs import replace
 
 from farspan.exposure.api import Bounded, Renewal, Spending
 from farspan.exposure.earlier import Sample
-from farspan.exposure.sketch import are_alike
 from farspan.specs import Allowance, ModelSpec, SolverSettings
 
 KEPT_BILLS = 64  # the repeat of an older job pays again
 KEPT_JOBS = 4096  # a loss of older ones is judged by the sums alone
-KEPT_SKETCHES = 400  # the rows of older jobs are not known again
 DIGEST_BYTES = 16
 _ROUNDING = 1e-9  # of a sum
 NO_DAY = date.max  # the rows of a dataset without a window never leave
@@ -212,8 +210,6 @@ class Books(Account):
     longest_days: dict[date, int] = {}  # the ledger's window at a day's payments, if it was longer
     revision: int = 0  # how often an admin has renewed, separated or shared them
     statements: dict[str, Statement] = {}  # of other sites, by name
-    sketch: bytes = b""  # of the last job's rows
-    sketches: list[tuple[date, bytes]] = []  # of the rows that bore a day's payments, oldest first
     # From earlier releases:
     twins: dict[str, date] = {}  # datasets that had the same rows, and so share its ledger
     excused: dict[str, ByDay] = {}  # by its renewals, of what those had paid
@@ -232,16 +228,6 @@ class Books(Account):
             if bill.charged and bill.purpose.warm:
                 others.add(bill.purpose.model)
         return 0
-
-    def keep_sketch(self, day: date) -> None:
-        """The last job has paid under that day."""
-        same_day = (sketch for own, sketch in self.sketches if own == day)
-        if self.sketch and day != NO_DAY and not any(are_alike(self.sketch, s) for s in same_day):
-            self.sketches = [*self.sketches[1 - KEPT_SKETCHES :], (day, self.sketch)]
-
-    def days_with(self, sketch: bytes) -> set[date]:
-        """Those whose payments such rows bore."""
-        return {day for day, own in self.sketches if are_alike(own, sketch)}
 
     def spending(self, job: str, day: date) -> Spending:
         """As this site has witnessed it. If that is nothing, it is of the given day."""

@@ -68,14 +68,7 @@ class Note(Struct, tag=True):
     bounded: Bounded
 
 
-class Sketch(Struct, tag=True):
-    """Of the rows of a job that is about to get its allowance."""
-
-    dataset: str
-    sketch: bytes
-
-
-Command = Pay | Renew | Recover | Assign | Note | Sketch | Meet | Forget
+Command = Pay | Renew | Recover | Assign | Note | Meet | Forget
 
 
 def apply(site: dict[str, Books], command: Command, entry: Entry) -> None:
@@ -109,8 +102,6 @@ def apply(site: dict[str, Books], command: Command, entry: Entry) -> None:
                 theirs.twins.pop(name, None)
         case Note(_, model, bounded):
             site.setdefault(name, Books.new()).bounded[model] = bounded
-        case Sketch(_, sketch):
-            site.setdefault(name, Books.new()).sketch = sketch
         case Meet(_, sample):
             books = site.setdefault(name, Books())
             for other, theirs in site.items():

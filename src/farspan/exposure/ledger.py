@@ -83,39 +83,19 @@ class Ledger:
             account, excused = (
                 (books.whole, {}) if whole else (books, self.own.excused.get(name, {}))
             )
+            today = min(self.today, max(books.paid.keys() - {NO_DAY}, default=NO_DAY))
+            today = self.window.today if self.window else today
+            days: float = books.window_days
+            if name == self.dataset:  # declaring a shorter window ends nothing early
+                days = max(days, self.window.days) if self.window else math.inf
             for day, paid in account.paid.items():
-                lasts = math.inf if (name, day) in self.reloaded else self._lasts(name, day)
+                reread = self.window.days if self.window and day >= self.first_day else 0
+                longest = max(days, books.longest_days.get(day, 0), reread)
+                lasts = math.inf if day == NO_DAY else (day - today).days + longest
                 if lasts >= 0:
                     forgiven = max(account.forgiven.get(day, 0.0), excused.get(day, -math.inf))
                     owed[lasts] += paid - forgiven
         return owed
-
-    @cached_property
-    def reloaded(self) -> set[tuple[str, date]]:
-        """The datasets and days whose payments the last job's rows bore, if they outlived any.
-
-        No window frees such rows, since they are loaded again under later days.
-        """
-        members = self.members.items()
-        borne = {(name, day) for name, books in members for day in books.days_with(self.own.sketch)}
-        return borne if any(self._lasts(*each) < 0 for each in borne) else set()
-
-    def _lasts(self, name: str, day: date) -> float:
-        """For how many further days the windows hold the rows that a dataset had up to a day."""
-        books, window = self.members[name], self.window
-        if day == NO_DAY or (name == self.dataset and not window):
-            return math.inf
-        # Declaring a shorter window ends nothing early.
-        own_days = window.days if window and (name == self.dataset or day >= self.first_day) else 0
-        longest = max(books.window_days, books.longest_days.get(day, 0), own_days)
-        return (day - (window.today if window else self._last_days[name])).days + longest
-
-    @cached_property
-    def _last_days(self) -> dict[str, date]:
-        return {
-            name: min(self.today, max(books.paid.keys() - {NO_DAY}, default=NO_DAY))
-            for name, books in self.members.items()
-        }
 
     def spent(self, whole: bool = False, only: str | None = None) -> float:
         """The most that a row in the windows can have borne since the last renewal."""
@@ -172,7 +152,6 @@ class Ledger:
                 account.owe(last_day, amount)
             if not (free and repeat):
                 account.witness(bill.job if by_job else None, last_day, amount)
-        books.keep_sketch(last_day)
         bill.passes[digest] = exposure
         bill.mu_squared += mu_squared
         books.window_days = max(books.window_days, self.window.days if self.window else 0)
@@ -191,9 +170,6 @@ class Ledger:
         kept = "" if warm else ", with the rest reserved for nightly jobs"
         wait = "Wait until days leave the window, or have" if self.window else "Have"
         apart = ""
-        if self.reloaded:
-            kept += ", counting older jobs whose rows were loaded again under later days"
-            wait = "Load each day's new lines only, or have"
         if others := self.others():
             kept += f", counting the jobs on {', '.join(others)}"
             apart = ". If it has none of those datasets' users, see `farspan exposure separate`"

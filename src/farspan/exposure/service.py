@@ -12,10 +12,9 @@ from farspan.errors import Refused
 from farspan.exposure import pacing
 from farspan.exposure.api import Bounded, Spending, Standing
 from farspan.exposure.books import NO_DAY, Bill, Books, Purpose, Statement, Witnessed
-from farspan.exposure.commands import Assign, Command, Note, Pay, Recover, Renew, Sketch, apply
+from farspan.exposure.commands import Assign, Command, Note, Pay, Recover, Renew, apply
 from farspan.exposure.earlier import Forget
 from farspan.exposure.ledger import Ledger, Window
-from farspan.exposure.sketch import READ_ENTRIES, sketch_of
 from farspan.failpoints import failpoint
 from farspan.rows.expiry import day_of
 from farspan.rows.service import RowService
@@ -60,14 +59,6 @@ class Budget:
         """The datasets of its ledger, also those that have had no job yet."""
         site = {each.name: Books.new() for each in self._rows.datasets()} | self._table.state
         return set(Ledger(site, dataset).members)
-
-    async def meet(self, cut: Cut) -> None:
-        """Before a job's `offer`: let the ledger see whether earlier jobs had the same rows."""
-        ledger = self._ledger(cut.dataset, cut)
-        if self.enforced and (ledger.window or any(b.sketches for b in ledger.members.values())):
-            shards = 2 ** (self._rows.size_bound(cut)[1] // READ_ENTRIES).bit_length()
-            sketch = await self._host.compute(sketch_of, await self._rows.shard(cut, 0, shards))
-            await self._table.propose(Sketch(cut.dataset, sketch))
 
     def offer(
         self,

@@ -310,7 +310,6 @@ class Participant:
         cut = self._cut = await make_cut(site, self._job, self._note_step)
         if self._job.plan is None:
             await both(self._measure_links(), self._check_room(cut))
-            await site.engine.budget.meet(cut)
         if self._job.plan is None:
             asked = self._job.definition
             self._offer = allowance.offer(
