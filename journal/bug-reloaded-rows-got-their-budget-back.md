@@ -11,7 +11,8 @@
 An independent, model-run test showed that this was worse than the bug, so we undid it.
 
 - **It leaked.** The comparison had no noise, and decided an allowance that every site sees. At a site of ten rows, one row's items turned 3.0 into 1.78, even under `epsilon`.
-- **It refused ordinary nights.**
+- **It refused ordinary nights.** With new lines only, and 35% of the users on one favourite item, the fifth night of a one-day window was refused.
+- **It missed long rows.** The sample shrank as the window filled, so an identical export was still refunded.
 
 Anything that is computed from rows and changes an allowance is a release. Another attempt must add noise to the comparison and pay for it, or let the operator declare that a load repeats earlier rows.
 
