@@ -102,6 +102,7 @@ def begin_another_recovery(federation, east, west):
         west.rows.create_dataset(name, columns=1)
         west.jobs.wait_dataset_declared(name)
         put(east, name, "old")
+    east.backups.back_up(federation.folder / "store")  # so that the next one has its record
     leave_open(load_in_full, east)
     put(east, "full", "meanwhile")
     east.backups.back_up(federation.folder / "store")
