@@ -21,3 +21,5 @@
 **Test.** `tests/inputs/test_lost_lines.py`, `test_rewrites.py` and `test_packed_fields.py`.
 
 **Cost.** With a doubt, the site reads the stored rows once. Folders with several of pandas' writes are read three times. A sound export with an empty part or an unended line needs `--trust-files` to drop a user, and so does an append that repeats most pairs. A loader can learn whether a range of hashes has rows.
+
+**Taken back for lone files.** The rule first held for every last line without an end. It then refused an ordinary full load in `tests/rows/test_processes.py`, as it would any file from an editor or spreadsheet that omits the last line break. It now needs one sign that a job wrote the file.

@@ -82,7 +82,7 @@ def check_unended(file: File, line: int) -> None:
     """Raise BadInput if a file's writer would have ended this last line, as jobs do.
 
     People and spreadsheets often do not. So it takes two signs that a job has written the file.
-    With fewer, a doubt remains.
+    With one, a doubt remains.
     """
     if file.compression or is_proven_whole(file):
         return
@@ -94,7 +94,8 @@ def check_unended(file: File, line: int) -> None:
             f"{file}, line {line}: this last line has no end, unlike those that a job "
             "writes, so the file may be cut short; copy it again, or end that line"
         )
-    file.doubts.add(f"{file} may be cut short, since its last line has no end")
+    if signs:
+        file.doubts.add(f"{file} may be cut short, since its last line has no end")
 
 
 def may_be_left_empty(file: File) -> bool | None:
