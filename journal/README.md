@@ -148,6 +148,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Nights priced trends that were not there](bug-trends-that-were-not-there.md)
 - [Dear jobs published variances that were under their own noise](bug-variances-under-their-noise.md)
 - [A fresh search in every private job](fresh-search.md)
+- [Should an erased row fade from the loadings as fast as from the means?](fading-loadings.md)
 
 </details>
 
