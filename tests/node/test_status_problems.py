@@ -15,6 +15,7 @@ from farspan.versions.api import Loss
 HEALTH = SimpleNamespace(
     device_trouble=None,
     restoring=None,
+    replaced=False,
     leader="n0",
     release="1",
     trouble=None,
