@@ -12,6 +12,8 @@ Only the factor can be limited, to e^epsilon. The search [measured 0.7 to 6](sho
 **That factor can be made small, and fragments unlikely, but not by default.** A proven factor under 6 needs an epsilon under 1.8. At the looser limit of 4, cold jobs on 180,000 Zipf rows missed 2.9% of the variance, and 2.3% at 13. A default job may miss 1%, so they would be refused.
 That is a measured limit of this solver, and no proof for all solvers. A site that needs the guarantee sets `epsilon`.
 
+`tests/known/test_fragments.py` shows the fragments on generated rows. Under five secrets, the search recovered 9 to 22 of one row's 150 items, and nothing of the rows that were held out.
+
 ## Rows that are loaded again under a later day
 
 A window frees a job's exposure when the days that it read have left. Rows that were loaded again under a later day then bear new jobs too.

@@ -31,7 +31,7 @@ class Sensed:
         for each in (each for each in heard if each.sides):
             (left, right), matrix = each.sides, each.matrix.astype("f4")
             self.add_patterns(patterns(left, matrix, right))
-            if left is not right:
+            if left is not right and right.any():  # a starved job has no directions
                 earlier = 0 if self._w is None else self._lines @ (self._w.T @ right)
                 self._w, self._lines = right, earlier + left @ matrix / each.variance**0.5
 
