@@ -246,3 +246,53 @@ def test_an_erasure_that_release_0_8_took_twice_is_not_listed_while_the_site_has
     notes, site.bars = notes_of(site.bars), site.bars[:-1]
     site.recall("witness", notes)
     assert site.replay().due() == notes[-1:]
+
+
+LONG = "gdpr-erasure-3f2b8c1e-9a47-4d06-b5e3-7c1d2a9f0e64-"
+LONG_STEPS = [(f"{LONG}{n}", KEYS[:1], day) for n, day in enumerate([None, DAYS[0], None])]
+
+
+@pytest.mark.parametrize("kept", range(3))
+def test_long_ids_that_begin_alike_hide_no_erasure(kept):
+    site = Site()
+    for step in LONG_STEPS:
+        site.send(*step)
+    notes, site.bars = notes_of(site.bars), site.bars[:kept]
+    site.recall("witness", notes)
+    for step in LONG_STEPS:
+        assert notes[2] in site.replay().due()
+        site.send(*step)
+    assert not site.replay().listed()
+
+
+def test_a_new_erasure_does_not_pass_for_a_lost_one_whose_id_begins_alike():
+    site = Site()
+    for step in LONG_STEPS[:2]:
+        site.send(*step)
+    notes, site.bars = notes_of(site.bars), []
+    site.recall("witness", notes)
+    for at in 2, 0, 1:
+        site.send(*LONG_STEPS[at])
+    assert site.outcome() == truth(dict(enumerate(LONG_STEPS)))
+
+
+@pytest.mark.parametrize("retold", [False, True])
+@pytest.mark.parametrize("kept", range(3))
+def test_the_cut_ids_of_release_0_9_still_know_their_repeats(kept, retold):
+    site = Site()
+    for step in LONG_STEPS[:2]:
+        site.send(*step)
+    outcome, witness = site.outcome(), [replace(n, id=LONG[:48]) for n in notes_of(site.bars)]
+    for tells in retold, True:
+        witness = woven(witness, None, site.recovery.with_past("d", site.bars) * tells)
+        site.bars = site.bars[:kept]
+        site.recall("witness", witness)
+        for step in LONG_STEPS[:2]:
+            site.send(*step)
+        assert not site.replay().listed() and site.outcome() == outcome
+        site.recovery.settle()
+    site.send(*LONG_STEPS[2])
+    witness = woven(witness, None, site.recovery.with_past("d", site.bars))
+    site.bars.pop()
+    site.recall("witness", witness)
+    assert site.replay().due() == witness[-1:]

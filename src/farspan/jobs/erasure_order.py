@@ -3,6 +3,7 @@
 A site knows each by a note. Other sites keep the notes encrypted, so they learn only their order.
 """
 
+import hashlib
 import heapq
 import re
 from collections import defaultdict
@@ -17,6 +18,7 @@ import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from msgspec import Struct
+from msgspec.structs import replace
 
 from farspan.errors import Conflict
 from farspan.rows.state import FOREVER_US, Bar
@@ -27,6 +29,22 @@ NOTE_BYTES = 128  # every note is padded to this
 SEALED_BYTES = NOTE_BYTES + 16
 _DIGEST_LENGTH, _ID_LENGTH = 24, 48
 _DRAWN_ID = re.compile(r"(erase|load)-[0-9a-f]{16}(:[0-9]+)?")  # of an erasure without --id
+_KEPT_LENGTH = 37  # of a longer id, before three dots and a hash
+_SHORTENED_ID = re.compile("." * _KEPT_LENGTH + r"\.\.\.[0-9a-f]{8}")
+
+
+def _shortened(whole: str) -> str:
+    """An id that fits into a note, and still differs from others with the same beginning."""
+    if len(whole) <= _ID_LENGTH:
+        return whole
+    return f"{whole[:_KEPT_LENGTH]}...{hashlib.sha256(whole.encode()).hexdigest()[:8]}"
+
+
+def _request_among(known: Collection[tuple[str, str]], whole: str, digest: str) -> tuple[str, str]:
+    """As `Note.request`. In the notes of releases up to 0.9.0, a long id is merely cut."""
+    digest = digest[:_DIGEST_LENGTH]
+    request, cut = (_shortened(whole), digest), (whole[:_ID_LENGTH], digest)
+    return cut if cut in known and request not in known else request
 
 
 class Note(Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -42,7 +60,7 @@ class Note(Struct, frozen=True, array_like=True, omit_defaults=True):
 
     @classmethod
     def of(cls, bar: Bar, idle: bool = False, overrules: bool = False) -> "Note":
-        digest, short_id = bar.digest[:_DIGEST_LENGTH], (bar.repeats or bar.id)[:_ID_LENGTH]
+        digest, short_id = bar.digest[:_DIGEST_LENGTH], _shortened(bar.repeats or bar.id)
         return cls(bar.time_us, digest, short_id, bar.keys, bar.from_day, idle, overrules)
 
     @property
@@ -54,6 +72,11 @@ class Note(Struct, frozen=True, array_like=True, omit_defaults=True):
     def entry(self) -> tuple[int, str]:
         """The same before and after an erasure has taken the id of the one that it repeats."""
         return self.time_us, self.digest
+
+    @property
+    def may_be_cut(self) -> bool:
+        """Its id, by an earlier release. After an upgrade, the site tells such a note again."""
+        return len(self.id) == _ID_LENGTH and not _SHORTENED_ID.fullmatch(self.id)
 
     @property
     def readable(self) -> bool:
@@ -82,14 +105,21 @@ class Lost(Struct, frozen=True):
     notes: list[Note]  # oldest first
 
 
-def notes_of(bars: Sequence[Bar]) -> list[Note]:
-    """Those of releases up to 0.4.0 have no digest to know a repeat by, and so no note."""
+def notes_of(bars: Sequence[Bar], known: Iterable[Note] = ()) -> list[Note]:
+    """Those of releases up to 0.4.0 have no digest to know a repeat by, and so no note.
+
+    A `known` note whose id was cut stands for the first request that fits it.
+    """
+    requests, firsts = {note.request for note in known}, dict[tuple[str, str], str]()
     first = {bar.digest: bar for bar in reversed(bars)}
     asked = {(bar.id, bar.digest): bar for bar in reversed(bars)}
 
     def note_of(bar: Bar) -> Note:
         overrules = asked[bar.id, bar.digest] is not bar
-        return Note.of(bar, not (bar.marks or overrules or first[bar.digest] is bar), overrules)
+        note = Note.of(bar, not (bar.marks or overrules or first[bar.digest] is bar), overrules)
+        request = _request_among(requests, bar.repeats or bar.id, bar.digest)
+        is_cut = request != note.request and firsts.setdefault(request, bar.id) == bar.id
+        return replace(note, id=request[0]) if is_cut else note
 
     return [note_of(bar) for bar in bars if bar.digest]
 
@@ -115,7 +145,9 @@ def lost_of(
 
     The bars after `back_us` are from after the loss, whatever the clocks of the lost past said.
     """
-    own, done = notes_of(bars), set(settled)
+    retold = {(n.entry, n.id[:_KEPT_LENGTH]) for n in notes if _SHORTENED_ID.fullmatch(n.id)}
+    notes = [n for n in notes if not (n.may_be_cut and (n.entry, n.id[:_KEPT_LENGTH]) in retold)]
+    own, done = notes_of(bars, notes), set(settled)
     if done.union(own).issuperset(notes):
         return Lost(0, [])
     held = {note.request for note in own}
@@ -148,7 +180,7 @@ def _under_first_ids(notes: list[Note]) -> list[Note]:
     chosen: dict[tuple[int, str], Note] = {}
     for note in notes:
         chosen[note.entry] = min(
-            chosen.get(note.entry, note), note, key=lambda n: first_us[n.request]
+            chosen.get(note.entry, note), note, key=lambda n: (first_us[n.request], n.may_be_cut)
         )
     return list(chosen.values())
 
@@ -161,7 +193,7 @@ class Replay:
     """
 
     def __init__(self, lost: Lost, bars: Sequence[Bar]) -> None:
-        pairs = zip(notes_of(bars), (bar for bar in bars if bar.digest), strict=True)
+        pairs = zip(notes_of(bars, lost.notes), (bar for bar in bars if bar.digest), strict=True)
         own = [(note, bar) for note, bar in pairs if not note.overrules]
         ids = {note.entry: note.id for note, _ in own}
         self._notes = notes = [
@@ -210,7 +242,7 @@ class Replay:
             erasures = (bar for _, _, bar in self._sent if not bar.from_day)
             return Order([Rival(bar, "either") for bar in erasures if bar.time_us > since_us])
         at = self._last[digest[:_DIGEST_LENGTH]]
-        request = readmission_id[:_ID_LENGTH], self._notes[at].digest
+        request = _request_among({note.request for note in self._notes}, readmission_id, digest)
         named = [place for place, note in enumerate(self._notes) if note.request == request]
         decides = min(named, default=at) >= at  # or else an equal one follows
         equal, sent = self._twins[request[1]] or [at], {place for place, _, _ in self._sent}
@@ -276,7 +308,7 @@ def stand_in(past: Sequence[Note], readmission_id: str, digest: str, bars: Seque
     One that it gave up cannot be placed any more, as later erasures omit the keys that were barred.
     """
     requests = [note.request for note in past]
-    if (request := (readmission_id[:_ID_LENGTH], digest[:_DIGEST_LENGTH])) not in requests:
+    if (request := _request_among(requests, readmission_id, digest)) not in requests:
         return readmission_id
     if equal := next((bar for bar in bars if bar.digest == digest), None):
         return equal.id
