@@ -197,3 +197,11 @@ async def test_moving_full_disks_one_node_at_a_time_is_no_restore(stage, monkeyp
         await eventually(lambda: site.hosts[node].log.caught_up, 60)  # noqa: B023
         await eventually(lambda: not site.services[node].jobs.site.may_be_restored(), 60)  # noqa: B023
     assert not stage.table("b").history.losses
+
+
+@on_stage()
+async def test_a_backup_by_clocks_that_are_behind_makes_no_other_look_old(stage, store):
+    await eventually(lambda: stage.services("b").jobs.site.carried._table.state)
+    for hours in 0, 0, -13, 0:
+        failpoints.arm(failpoints.Faults(levels={"clock.offset_s": hours * 3600}))
+        assert not (await backups(stage, "b").back_up(store, keep_days=0.5)).pruned

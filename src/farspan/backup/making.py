@@ -95,7 +95,9 @@ class Making:
             origin=site.services.origin(),
             signature=await self._run(signing.sign, self._host.config.key_file, key),
         )
-        manifest = Manifest.of(next_name(names, time_us), head, body, key)
+        manifest = Manifest.of(
+            next_name(names, await self._pruning.dated(time_us)), head, body, key
+        )
         await site.table.propose(NoteBackup(self._secret, begun_us=body.time_us))
         await self._run(self._write_manifest, manifest)
         await site.table.propose(NoteBackup(self._secret, time_us))

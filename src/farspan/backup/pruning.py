@@ -24,13 +24,17 @@ class Pruning:
         self.pruned: list[str] = []
         self.notes: list[str] = []  # of the last pruning
 
+    async def dated(self, now_us: int) -> int:
+        """For a backup's name. By clocks that are behind, it and all before it would look old."""
+        return now_us - min((await self._carried.read(now_us)).leap_us, 0)
+
     async def due(self, names: list[str], now_us: int) -> list[str]:
         """Since the clocks may have leapt, steady clocks or later backups must confirm an age."""
         if (days := self._keep_days) is None:
             return []
         before_us, leap_us = now_us - int(days * DAY_US), (await self._carried.read(now_us)).leap_us
         confirmed = {*expired(names, before_us - leap_us), *superseded(names, days)}
-        return [name for name in expired(names, before_us) if name in confirmed]
+        return [name for name in expired(names, before_us - min(leap_us, 0)) if name in confirmed]
 
     async def prune(self, now_us: int, unsettled: bool, spared: Collection[str] = ()) -> set[str]:
         """Manifests go before their files. Returns the files that went."""
