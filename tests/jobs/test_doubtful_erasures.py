@@ -3,11 +3,13 @@
 import asyncio
 from contextlib import nullcontext
 
+import pyarrow as pa
 import pytest
 
+from farspan import Client
 from farspan.errors import BadInput, Conflict
 from tests.backup.test_recovery import lose_all
-from tests.jobs.stage import COLUMNS, SITES, on_stage
+from tests.jobs.stage import COLUMNS, SITES, Blocking, on_stage
 from tests.jobs.test_lost_erasures import DAY, lose, remembered, resume, told
 from tests.jobs.test_pasts import clean_up, declare
 from tests.support.site import eventually
@@ -170,3 +172,12 @@ async def test_a_lost_readmission_undoes_no_erasure_after_the_resumption(stage, 
     with pytest.raises(Conflict, match="new is newer") if fate == "given up" else nullcontext():
         await readmit(stage)
     assert await is_erased(stage)
+
+
+@on_stage()
+async def test_a_file_s_erasure_that_a_deleted_dataset_took_is_reported_as_a_repeat(stage):
+    client, users = Blocking(Client(stage.cluster["b"].connect())), pa.table({"user": ["u"]})
+    assert not (await client.ingest("d", users, op="erase", load_id="old")).batches_found
+    await clean_up(stage, "a")
+    await declare(stage, "a")
+    assert (await client.ingest("d", users, op="erase", load_id="old")).batches_found == 1

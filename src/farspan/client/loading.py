@@ -536,6 +536,8 @@ def _erase(
             receipts.append(client.put(dataset, id_of_erased(name, number), staged.batch(number)))
             on_progress("saving", len(receipts) / len(staged))
         rows = sum(each.rows for each in receipts if each)
+    # The batches that a deleted dataset of this name took have no entry in this one.
+    earlier = max(earlier, sum(not (each and each.index) for each in receipts))
     held = run.seal is not None and not seal_unless_held(client, dataset, run.seal)
     counts = [each.found for each in receipts if each and each.found is not None]
     loaded = Loaded(dataset, name, "erase", rows, 0, len(receipts), earlier, seal_held=held)
