@@ -2,12 +2,14 @@
 
 import asyncio
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from farspan.client.versions import VersionsClient
-from farspan.errors import Conflict
+from farspan.errors import Conflict, NotReady
 from farspan.specs import ModelSpec
-from tests.jobs.stage import SITES, Blocking, on_stage
+from tests.jobs.stage import SITES, Blocking, _solution, on_stage
 from tests.support.site import eventually
 
 
@@ -83,3 +85,49 @@ async def test_a_site_copies_a_chosen_version_that_it_has_retired(stage):
     await admin(stage, "b").roll_back("m")
     reading.cancel()
     await readers_get(stage, 1)
+
+
+async def restore_b_to_version_2_of_5(stage):
+    """The other sites are left stopped."""
+    for job in "12":
+        await stage.commit(job)
+    await stage.back_up("b")
+    for job in "345":
+        await stage.commit(job)
+    await asyncio.gather(*map(stage.stop, "ac"))
+    await stage.lose("b")
+
+
+@on_stage(keep_versions=10)
+async def test_a_site_that_knows_of_its_restore_rolls_nothing_back_unheard(stage):
+    await restore_b_to_version_2_of_5(stage)
+    await eventually(lambda: stage.table("b").history.open_loss())
+    with pytest.raises(NotReady, match="has yet to"):
+        await admin(stage, "b").roll_back("m")
+
+
+@on_stage(keep_versions=10)
+async def test_versions_stay_held_back_once_the_one_between_is_retired(
+    stage, by_snapshot, monkeypatch
+):
+    """A site that has yet to notice its restore rolls back without knowing the later ones."""
+
+    def compared_with_its_parent(*arguments):
+        return replace(_solution(*arguments), overlap=np.eye(3, 2, dtype="<f4").tobytes())
+
+    def held_back(site):
+        summaries = stage.services(site).versions.reads.summaries("m")
+        return {summary.version: bool(summary.held_back) for summary in summaries}
+
+    monkeypatch.setattr("tests.jobs.stage._solution", compared_with_its_parent)
+    await restore_b_to_version_2_of_5(stage)
+    assert await admin(stage, "b").roll_back("m") == 1
+    await asyncio.gather(*map(stage.start, "ac"))
+    await readers_get(stage, 1)
+    assert held_back("a") == {1: False, 2: True, 3: True, 4: True, 5: True}
+    await stage.stop("a")
+    for node in stage.cluster["a"].nodes:
+        await stage.cluster["a"].start(node, keep_versions=2, version_lease_s=1)
+    await stage.cluster["a"].settled()
+    await eventually(lambda: not {2, 3} & held_back("a").keys(), 60)
+    assert held_back("a") == {1: False, 4: True, 5: True} and stage.latest() == [1, 1, 1]
