@@ -20,5 +20,6 @@ Also, a gateway closed a site's connections from every other term than the newes
 **Fix.** If the site that answers has not offered that mark, the caller is told so, and freezes its tables as a restore does. `site restore` thaws them. A gateway now closes only the connections of earlier terms.
 
 **Cost.** One more call for each loss and other site. The old machines still act as a site that is cut off until their first exchange, since a site must be able to load while it is cut off.
+A load now [waits for that exchange](bug-old-machines-took-a-load.md).
 
 **Test.** `tests/backup/test_replaced.py`.

@@ -23,16 +23,35 @@ A declared restore does stop all jobs, and the operator's records have the rest.
 
 Loads do not wait, and that is a choice, not a proof. It would put a round trip between sites into every batch. It would help only if whole machines go back, undeclared, to a snapshot after which nothing but that second's rows had changed.
 
+## Replaced machines that are cut off acknowledge loads
+
+A restore on other machines changes nothing on the old ones. If those reach no other site, their disks and their network look just like those of a site that is only cut off, which must go on loading.
+
+| evidence | why not |
+| --- | --- |
+| A lease from the other sites | A site that is cut off for longer would take no rows and erase nobody. |
+| A mark that the restore leaves in the store | Nodes see the store only when a command names it, and they keep no credentials. |
+| The client | One with an old profile has never spoken to the new machines. |
+| Handing the rows over afterwards | The old machines do not know the new addresses, no row may pass through another site, and they may never be connected again. |
+
+On their first contact they could have the live site record a loss. That would save no row, and [stopping the live site](bug-old-machines-came-back.md) was the first bug here.
+`tests/known/test_restores.py` shows the case.
+
+## An erasure does not reach exported scores, or backups before they are pruned
+
+Both lie outside the site: a folder of scores is on the client's machine, and nodes reach a store only during a command. Neither is promised. The manual promises that the site's own disks lose the rows,
+that a store with nightly `--keep-days N` loses them N + 1 days later, and that every later run of `farspan score` lacks them.
+
 ## Every site loses its disks, and the last jobs' exposure is refunded
 
 The backups are the same whether or not a job followed them. One job may ask for any allowance up to the limit, so the only charge that never refunds is the whole budget.
 That would refuse every job after each such restore, until the admins renew the budget, which refunds far more. A charge for each night that has passed would be a guess that is too high or too low.
-So the total epsilon is marked as incomplete. `tests/known/test_restores.py` shows this case and the last.
+So the total epsilon is marked as incomplete. `tests/known/test_restores.py` shows this case, and the erasure of a site that is cut off.
 
 ## A deletion that waits for a site frees no disk
 
 The absent site may have a model on the dataset, and then refuses. The admin may also withdraw. In both cases every row must still be there, and the waiting site cannot know that neither will happen.
-Erasures and `rows expire` work meanwhile, and retiring the absent site ends the wait.
+Erasures and `rows expire` work meanwhile, and retiring the absent site ends the wait. `tests/known/test_restores.py` shows the case.
 
 ## More disks are lost than there are copies
 
@@ -59,6 +78,7 @@ Its readers may have had a later version, or there may have been none. "Latest" 
 ## Two leftovers of upgrading from 0.4.0 or earlier
 
 A site that missed an old deletion records a loss. Those releases asked for no agreement, so nothing shows whether its rows were meant for the deleted dataset or the next. One `site resume` ends it.
+`tests/known/test_restores.py` shows the case.
 
 An unfinished addition that other loads have followed cannot be run again. We tried retiring its stamp regardless, with a later addition to the same user and to another.
 Before compaction, both results were right. After it, one lost an older entry, and the other counted a line twice.

@@ -247,3 +247,18 @@ async def test_a_quarantine_that_was_replayed_into_a_deleted_dataset_is_asked_fo
         await resume(stage, "b")
     await stage.rows["b"].quarantine("d", "first")
     await resume(stage, "b")
+
+
+@on_stage()
+async def test_an_erasure_from_all_datasets_waits_for_those_that_the_backup_lacks(stage, store):
+    await backups(stage, "b").back_up(store)
+    await stage.rows["a"].create_dataset("newer", columns=4)
+    await stage.jobs["a"].wait_dataset_declared("newer")
+    await restore_alone(stage, store)
+    with pytest.raises(NotReady, match=r"saved in 1 datasets, but not in .* has yet to learn"):
+        await stage.rows["b"].erase_from_all(["first"], batch_id="request")
+    assert (await stage.rows["b"].receipt("d", "request")).found == 1
+    await asyncio.gather(*map(stage.start, "ac"))
+    await eventually(lambda: not stage.table("b").unasked, 60)
+    receipts = await stage.rows["b"].erase_from_all(["first"], batch_id="request")
+    assert sorted(receipts) == ["d", "newer"]

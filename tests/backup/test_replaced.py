@@ -4,14 +4,20 @@ import asyncio
 import shutil
 from contextlib import asynccontextmanager
 
+import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
+from farspan import Client
 from farspan.client.backups import BackupsClient
 from farspan.client.rows import RowsClient
 from farspan.client.versions import VersionsClient
 from farspan.errors import NotReady, Unavailable
+from farspan.jobs import history_sync
+from farspan.jobs.history_sync import HistorySync
+from farspan.rows.batch import Batch
 from tests.backup.staged import backups, resume, wipe
+from tests.jobs.conftest import by_snapshot  # noqa: F401
 from tests.jobs.stage import SITES, Blocking, on_stage
 from tests.jobs.test_pasts import commit_and_close
 from tests.support.keys import Layout
@@ -59,3 +65,44 @@ async def test_old_machines_stop_themselves_and_leave_the_site_alone(stage, stor
         await asyncio.gather(*map(stage.stop, SITES))
         await Blocking(BackupsClient(old.connect())).restore_in_place()
         assert (await Blocking(RowsClient(old.connect())).erase("d", ["first"])).rows == 1
+
+
+def put(client):
+    client.rows.put("d", "late", Batch(["late"], [0, 1], [1], [1]))
+
+
+def ingest(client):
+    client.ingest("d", pa.table({"user": ["late"], "item": [1]}), load_id="late")
+
+
+@pytest.mark.parametrize("load", [put, ingest])
+@on_stage()
+async def test_old_machines_acknowledge_no_load_that_outruns_their_first_exchange(
+    stage,
+    store,
+    monkeypatch,
+    load,
+    by_snapshot,  # noqa: F811
+):
+    async def tell_after_the_load(self, *arguments):
+        site = self._site
+        if site.host in old.hosts.values():
+            await site.host.log.until(lambda: site.rows.last_change_us("d") > before_us)
+        await tell(self, *arguments)
+
+    await backups(stage, "b").back_up(store)
+    tell, before_us = HistorySync._tell, stage.services("b").rows.last_change_us("d")
+    async with old_machines(stage) as old:
+        await wipe(stage, "b")
+        await backups(stage, "b").restore(store)
+        await resume(stage, "b")
+        monkeypatch.setattr(HistorySync, "_tell", tell_after_the_load)
+        monkeypatch.setattr(
+            history_sync, "REACH_TIMEOUT_S", 10, raising=False
+        )  # for a busy machine
+        monkeypatch.setattr(history_sync, "SILENCE_LASTS_S", 0, raising=False)
+        await old.restart(*old.nodes)
+        client = Client(old.connect(retry_s=3))
+        for _ in range(2):  # the second finds the first one's receipt
+            with pytest.raises(Unavailable, match="on other machines"):
+                await asyncio.to_thread(load, client)

@@ -1,10 +1,17 @@
 """What a restore cannot get back (journal/limits-of-recovery.md)."""
 
 import asyncio
+from contextlib import suppress
 
-from tests.backup.staged import resume
+from farspan import Client
+from farspan.errors import NotReady, Unavailable
+from tests.backup.conftest import store  # noqa: F401
+from tests.backup.staged import backups, copies_in_log, resume, wipe
 from tests.backup.test_recovery import lose_all
+from tests.backup.test_replaced import old_machines, put
+from tests.jobs.conftest import by_snapshot  # noqa: F401
 from tests.jobs.stage import SITES, on_stage
+from tests.jobs.test_closings import begin_without, holders, losses
 from tests.jobs.test_pasts import commit_and_close
 from tests.known.test_sites import known
 from tests.support.site import eventually
@@ -33,3 +40,40 @@ async def test_a_restore_asks_for_an_erasure_from_a_time_cut_off(stage):
     await asyncio.gather(*map(stage.start, "ac"))
     await eventually(lambda: stage.table("b").history.losses and not stage.table("b").unasked)
     assert (await stage.operator["b"].sites()).lost_erasures
+
+
+@known("nothing on them differs from a site that is only cut off, which must go on loading")
+@on_stage()
+async def test_old_machines_that_reach_no_site_acknowledge_no_load(stage, store, by_snapshot):  # noqa: F811
+    await backups(stage, "b").back_up(store)
+    async with old_machines(stage) as old:
+        await wipe(stage, "b")
+        await backups(stage, "b").restore(store)
+        await resume(stage, "b")
+        await asyncio.gather(*map(stage.stop, "ac"))
+        await old.restart(*old.nodes)
+        acknowledged = len(SITES)
+        with suppress(NotReady, Unavailable):
+            await asyncio.to_thread(put, Client(old.connect()))
+            acknowledged += 1
+    await asyncio.gather(*map(stage.start, "ac"))
+    assert (await stage.commit("j")).solution.rows == acknowledged
+
+
+@known("the absent site may yet refuse, and every row must then be there")
+@on_stage()
+async def test_a_deletion_that_waits_for_a_site_frees_the_disks(stage):
+    await begin_without(stage, "c")
+    assert not copies_in_log(stage, "a")
+
+
+@known("such a deletion closed no dataset, so the rows may have been meant for the next one")
+@on_stage()
+async def test_missing_a_deletion_of_0_4_0_is_no_loss(stage):
+    await stage.jobs["a"].delete_model("m")
+    await stage.stop("c")
+    rows = stage.services("a").rows
+    await rows.delete("d", 1, id=rows.dataset("d").id)  # all that such a deletion has left
+    await stage.start("c")
+    await eventually(lambda: not holders(stage), 60)
+    assert ("c", "d") not in losses(stage)

@@ -283,7 +283,11 @@ class RowsClient:
         """Erase the keys from every dataset at this site. One that fails stops no other."""
         texts, batch_id = Texts.of(keys), batch_id or random_id("erase")
         receipts, errors = {}, dict[str, FarspanError]()
-        if not (datasets := self.datasets()):
+        try:
+            datasets = self._call("GET", url("datasets"), list[Dataset], query={"complete": True})
+        except NotReady as error:
+            datasets, errors["any that the site has lost"] = self.datasets(), error
+        if not (datasets or errors):
             raise NotFound(f"site {self.site} has no dataset, so nothing was erased")
         for dataset in datasets:
             try:

@@ -3,18 +3,22 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
+from typing import NamedTuple
 
+from farspan import steady
 from farspan.concurrency import Backoff, together, wait_at_most
 from farspan.errors import Conflict, FarspanError, Unavailable
 from farspan.failpoints import failpoint
 from farspan.jobs.commands import CheckMark, HearMark, OfferMark
 from farspan.jobs.history import Remembered, Told
 from farspan.jobs.membership_sync import MembershipSync
+from farspan.jobs.reach import REACH_TIMEOUT_S
 from farspan.jobs.recovery import STANDING
 from farspan.jobs.restores import Restores
 from farspan.jobs.site import CALL_TIMEOUT_S, RETRY_S, SiteServices
-from farspan.sitelog.restoring import REPLACED, Freeze
+from farspan.sitelog.restoring import REPLACED, Freeze, Restoring
 from farspan.transport.api import Method
 from farspan.versions.api import Loss
 
@@ -22,11 +26,24 @@ TELL_EVERY_S = 1.0  # while rows keep arriving
 BURST_S = 5.0  # the first few changes after a quiet time are told at once
 LONGEST_PAUSE_S = 300.0  # between tries of a site that is away, and has missed no rows
 UNTOLD_PAUSE_S = 1.0  # if it has
+# For how long after its start a try spares loads the wait for another. While rows keep arriving,
+# the next try ends sooner.
+ANSWER_LASTS_S = CALL_TIMEOUT_S
+SILENCE_LASTS_S = 3 * CALL_TIMEOUT_S
 
 Request = tuple[Told, tuple[Loss, ...]]
 HISTORY: Method[Request, Remembered] = Method("jobs.history", Request, Remembered)
+IS_REPLACED: Method[None, bool] = Method("jobs.is_replaced", None, bool)
 
 logger = logging.getLogger(__name__)
+
+
+class Try(NamedTuple):
+    """The last finished attempt to tell a site."""
+
+    progress: object = None
+    began_s: float = -math.inf
+    answered: bool = False
 
 
 class HistorySync:
@@ -37,6 +54,9 @@ class HistorySync:
         self._membership = MembershipSync(site)
         self._restores = Restores(site)
         self._checked: set[str] = set()
+        self._tries: dict[str, Try] = {}
+        site.rows.check_not_replaced = self._check_not_replaced
+        site.host.rpc.serve(IS_REPLACED, self._is_replaced)
         site.serve(HISTORY, self._hear)
         site.host.log.while_leader("jobs.tell_history", self._run)
 
@@ -58,12 +78,48 @@ class HistorySync:
 
         await together(map(persist, self._site.peers))
 
+    async def _check_not_replaced(self) -> None:
+        site, replaced = self._site, False
+        with contextlib.suppress(FarspanError):  # the change is saved, whatever the leader does now
+            replaced = await site.ask_leader(IS_REPLACED, None)
+        if replaced:
+            raise Unavailable(Restoring(REPLACED).refusal)
+
+    async def _is_replaced(self, _: None) -> bool:
+        """A site that is cut off must go on loading, so silence counts as a no."""
+        site = self._site
+        if not self._was_just_answered():
+            await site.host.log.sync()
+            await site.until(self._has_tried, REACH_TIMEOUT_S)
+        return site.host.log.restoring.state.attempt == REPLACED
+
+    def _was_just_answered(self) -> bool:
+        since_s = self._now_s() - ANSWER_LASTS_S
+        return any(each.answered and each.began_s > since_s for each in self._tries.values())
+
+    def _has_tried(self) -> bool:
+        """Whether no answer is worth waiting for."""
+        site, since_s = self._site, self._now_s() - SILENCE_LASTS_S
+
+        def is_awaited(peer: str) -> bool:
+            last = self._tries.get(peer, Try())
+            is_away = not last.answered and last.began_s > since_s
+            return not is_away and last.progress != self._progress(peer)
+
+        frozen = site.host.log.frozen
+        return frozen or self._was_just_answered() or not any(map(is_awaited, site.peers))
+
+    def _now_s(self) -> float:
+        """By a clock that runs on while the machine is suspended."""
+        return steady.now(self._site.host.config.node).us / 1e6
+
     async def _run(self) -> None:
         await self._site.host.log.until(lambda: self._site.state.recovery.in_force)
         try:
             await together(map(self._keep_told, self._site.host.config.peers))
         finally:
             self._checked.clear()
+            self._site.changed.fire()
 
     async def _keep_told(self, peer: str) -> None:
         log, pause_s, due_s = self._site.host.log, TELL_EVERY_S, 0.0
@@ -71,6 +127,7 @@ class HistorySync:
         while True:
             await log.until(lambda: peer in site.peers)
             progress, signs = self._progress(peer), self._signs_of_life(peer)
+            began_s = self._now_s()
             try:
                 if shown != (view := self._view_for(peer)):
                     await self._membership.trade(peer)
@@ -78,7 +135,8 @@ class HistorySync:
                 if site.name in site.sites:
                     await self._tell(peer, None)
             except FarspanError as error:
-                shown = None
+                shown, self._tries[peer] = None, Try(progress, began_s)
+                site.changed.fire()
                 logger.info("site %s has not heard how far this site has got: %s", peer, error)
                 await asyncio.sleep(TELL_EVERY_S)
                 if self._has_untold_rows(peer):
@@ -86,6 +144,8 @@ class HistorySync:
                 await wait_at_most(log.until(lambda: self._signs_of_life(peer) != signs), pause_s)  # noqa: B023
                 pause_s = min(4 * pause_s, LONGEST_PAUSE_S)
             else:
+                self._tries[peer] = Try(progress, began_s, answered=True)
+                site.changed.fire()
                 due_s = max(due_s, time.monotonic() - BURST_S) + TELL_EVERY_S
                 await log.until(lambda: self._progress(peer) != progress)  # noqa: B023
                 await asyncio.sleep(due_s - time.monotonic())

@@ -79,6 +79,7 @@ class SiteServices:
         self.name = host.config.site
         self._table = host.log.table("jobs", Jobs, Command, Jobs(), self._apply)
         rows.catalogues.before_declaring = self._before_declaring
+        rows.check_has_all_datasets = self._check_has_all_datasets
         self._started: tuple[int, float] | None = None
         host.keep_running("jobs.note_start", self._note_start)
         border.members = lambda: self.sites
@@ -159,6 +160,12 @@ class SiteServices:
                 f"as an heir, site {self.name} cannot widen dataset {dataset} before it has heard "
                 f"which items site {', '.join(self.state.unasked)} has"
             )
+
+    async def _check_has_all_datasets(self) -> None:
+        await self.settle()
+        self.check_not_in_doubt()
+        if self.state.history.open_loss():
+            self.state.check_caught_up()
 
     def check_not_in_doubt(self) -> None:
         """Raise Unavailable until this node knows whether the site has gone back in time."""

@@ -78,6 +78,10 @@ class _ReadmitQuery(Spec, frozen=True, kw_only=True):
     before: str = ""
 
 
+class _DatasetsQuery(Spec, frozen=True, kw_only=True):
+    complete: bool = False
+
+
 class _ListQuery(Spec, frozen=True, kw_only=True):
     id: LoadName | None = None
 
@@ -141,9 +145,12 @@ def add_routes(rows: "RowService") -> None:
         return await host.io(Batch.decode, body)
 
     def route(
-        verb: str, path: str, role: Role | tuple[Role, ...]
+        verb: str, path: str, role: Role | tuple[Role, ...], saves: bool = False
     ) -> Callable[[Endpoint], Endpoint]:
-        """Serve an endpoint of one dataset. A GET sees every change acknowledged before it."""
+        """Serve an endpoint of one dataset. A GET sees every change acknowledged before it.
+
+        With `saves`, its answer may tell the client that the site will keep a change of its rows.
+        """
 
         def register(endpoint: Endpoint) -> Endpoint:
             async def handle(request: web.Request) -> web.Response:
@@ -155,6 +162,8 @@ def add_routes(rows: "RowService") -> None:
                 await generation(request, dataset)
                 answer = await endpoint(request, dataset)
                 await generation(request, dataset)
+                if saves:
+                    await rows.check_not_replaced()
                 return json_response(answer)
 
             host.api.route(verb, "/v1/datasets/{dataset}" + path, role, handle)
@@ -164,6 +173,8 @@ def add_routes(rows: "RowService") -> None:
 
     async def list_datasets(request: web.Request) -> web.Response:
         await host.log.sync()
+        if query(request, _DatasetsQuery).complete:
+            await rows.check_has_all_datasets()
         return json_response(rows.datasets())
 
     host.api.route("GET", "/v1/datasets", ANY_CLIENT, list_datasets)
@@ -235,7 +246,7 @@ def add_routes(rows: "RowService") -> None:
     async def list_loads(request: web.Request, dataset: str) -> object:
         return await rows.loads(dataset, query(request, _ListQuery).id)
 
-    @route("POST", "/loads", "loader")
+    @route("POST", "/loads", "loader", saves=True)
     async def begin_load(request: web.Request, dataset: str) -> object:
         load, trial = (
             await read_json(request, LoadRequest, MAX_LOAD_JSON_BYTES),
@@ -252,7 +263,7 @@ def add_routes(rows: "RowService") -> None:
         await (generation if batch.op == "erase" else loadable)(request, dataset)
         await rows.stage(dataset, load_id, options.ticket, number, batch, options.waiting)
 
-    @route("POST", "/loads/{load}/commit", "loader")
+    @route("POST", "/loads/{load}/commit", "loader", saves=True)
     async def commit_load(request: web.Request, dataset: str) -> object:
         load_id, ticket = _load_id(request), query(request, _LoadQuery).ticket
         async with (erasing if rows.is_erasure(dataset, load_id) else loading)(request, dataset):
@@ -262,20 +273,20 @@ def add_routes(rows: "RowService") -> None:
     async def first_day(request: web.Request, dataset: str) -> object:
         return await rows.first_day(dataset)
 
-    @route("POST", "/histories", "loader")
+    @route("POST", "/histories", "loader", saves=True)
     async def begin_history(request: web.Request, dataset: str) -> object:
         history = await read_json(request, HistoryRequest, MAX_LOAD_JSON_BYTES)
         trial = query(request, _BeginQuery).trial
         async with loading(request, dataset) as meant:
             return await rows.begin_history(dataset, history, meant, trial)
 
-    @route("POST", "/histories/{load}/commit", "loader")
+    @route("POST", "/histories/{load}/commit", "loader", saves=True)
     async def commit_history(request: web.Request, dataset: str) -> object:
         history, ticket = _load_id(request), query(request, _LoadQuery).ticket
         async with loading(request, dataset):
             return await rows.commit_history(dataset, history, ticket)
 
-    @route("PUT", "/readmissions/{id}", "loader")
+    @route("PUT", "/readmissions/{id}", "loader", saves=True)
     async def readmit(request: web.Request, dataset: str) -> object:
         own_id = str(path_value(request, "id", BatchId))
         asked = query(request, _ReadmitQuery)
@@ -290,7 +301,7 @@ def add_routes(rows: "RowService") -> None:
         await rows.expire(dataset, (await read_json(request, Expiry)).through)
         return rows.holdings(dataset)
 
-    @route("PUT", "/batches/{batch}", "loader")
+    @route("PUT", "/batches/{batch}", "loader", saves=True)
     async def put_batch(request: web.Request, dataset: str) -> object:
         batch_id, options = _batch_id(request), query(request, _PutQuery)
         batch = await read_batch(request)
@@ -312,7 +323,7 @@ def add_routes(rows: "RowService") -> None:
     async def get_receipt(request: web.Request, dataset: str) -> object:
         return rows.receipt(dataset, _batch_id(request))
 
-    @route("PUT", "/seals/{label}", "loader")
+    @route("PUT", "/seals/{label}", "loader", saves=True)
     async def seal(request: web.Request, dataset: str) -> object:
         label, if_whole = path_name(request, "label"), query(request, _SealQuery).if_whole
         return await rows.seal(dataset, label, await loadable(request, dataset), if_whole)
@@ -329,7 +340,7 @@ def add_routes(rows: "RowService") -> None:
     async def quarantines(request: web.Request, dataset: str) -> object:
         return rows.quarantines(dataset)
 
-    @route("POST", "/quarantines", "admin")
+    @route("POST", "/quarantines", "admin", saves=True)
     async def quarantine(request: web.Request, dataset: str) -> object:
         wanted = await read_json(request, QuarantineRequest)
         async with loading(request, dataset):

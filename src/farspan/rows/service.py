@@ -1,6 +1,7 @@
 """A site's rows, as the other services see them."""
 
-from collections.abc import Callable
+import asyncio
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from datetime import date
 
@@ -69,6 +70,10 @@ class RowService:
         self.catalogues = Catalogues(store)
         self.check_wanted: Callable[[Dataset], None] = lambda dataset: None
         """Raises while rows that are loaded into the dataset would be dropped."""
+        self.check_not_replaced: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
+        """Before a change is acknowledged: raises if other machines have become the site."""
+        self.check_has_all_datasets: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
+        """Raises NotReady while the site may have lost some that it has yet to copy back."""
         self._shards = Shards(store)
         self._changes = Changes(store, self._shards, self.catalogues)
         self._upgrader = Upgrader(store, self._shards, timing)
