@@ -422,6 +422,11 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A witness's second answer put erasures in the wrong order](bug-a-second-answer-reordered-erasures.md)
 - [A restore forgot an erasure of the site's last second](bug-an-erasure-in-the-last-second.md)
 - [Replaced machines came back, and stopped every job](bug-old-machines-came-back.md)
+- [Replaced machines acknowledged a load before they had asked anybody](bug-old-machines-took-a-load.md)
+- [Two long ids that began alike hid a lost erasure](bug-long-ids-hid-an-erasure.md)
+- [An erasure from all datasets missed one that a restore had lost](bug-erasure-from-all-missed-a-dataset.md)
+- [One backup by clocks that were behind had all earlier ones pruned](bug-slow-clocks-pruned-backups.md)
+- [The repeat of a deleted dataset's erasure looked like a new one](bug-repeated-erasure-looked-new.md)
 - [The audit ledger hid the gap that a restore leaves](bug-the-audit-ledger-hid-its-gap.md)
 - [A wiped home answered a renewal before it knew of its loss](bug-a-wiped-home-renewed.md)
 - [A restored site asked for an erasure that it had](bug-a-held-erasure-stayed-listed.md)
