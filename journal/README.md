@@ -500,6 +500,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 
 - [Tests were eased after they failed](bug-eased-tests.md)
 - [The tests of the campaign's checker needed a lucky job](bug-checker-tests-needed-luck.md)
+- [Private tests passed or failed with the CPU](bug-tests-followed-the-cpu.md)
 - [A new authority locked running clients out](bug-clients-kept-old-profiles.md)
 - [One erasure filled disks that were a third empty](bug-erasure-filled-the-disks.md)
 - [One expired node was blamed on the admin's profile](bug-one-expired-node.md)

@@ -4,7 +4,8 @@ import os
 
 import pytest
 
-os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # its spinning threads slow the others down
+import farspan.node.pinning  # noqa: F401 (jobs in this process then have the bits of a node's)
+
 os.environ.setdefault("FARSPAN_VALIDATE", "1")  # nodes check the rows' table after every entry
 
 # These take a minute or more, so they start first, in this order.
@@ -12,7 +13,7 @@ LONGEST = """
     campaign/test_private_campaign campaign/test_campaign jobs/test_lifecycle jobs/test_faults
     scenarios/test_fortnight inputs/test_random_loaders privacy/test_ratings jobs/test_disputes
     engine/test_contract jobs/test_late_sites engine/test_replay test_fit jobs/test_losses
-    test_night_benchmark
+    test_night_benchmark stored/test_releases known/test_variances privacy/test_trends
     border/test_relay versions/test_faults rows/test_processes algorithm/test_pinned
     privacy/test_price jobs/test_calendar rows/test_faults scenarios/test_week engine/test_lasting
     scenarios/test_nights scenarios/test_readers leak/test_keys kernels/test_products
