@@ -413,6 +413,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A restored site believed the wrong sites](bug-a-restored-site-s-sources.md)
 - [A recovering site guessed whether an erasure was a repeat](bug-repeat-or-new-erasure.md)
 - [Two ways in which a restore hid exposure](bug-unwitnessed-exposure.md)
+- [A restore shortened a job's exposure, or hid that it had forgotten one](bug-two-refunds-after-a-restore.md)
 - [What a restored site had forgotten undid what it did next](bug-the-forgotten-past-returns.md)
 - [What no recovery can do](limits-of-recovery.md)
 - [A recovering site still guessed, and revived an erased user](bug-a-guess-revived-an-erased-user.md)

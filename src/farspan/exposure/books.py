@@ -96,6 +96,7 @@ class Witnessed(Struct, frozen=True):
     mu_squared_jobs: ByJob = {}
     complete: bool = False  # whether `mu_squared` is of all jobs
     statement: Statement | None = None  # the last one of the site that asks
+    longest_days: int = 0  # the ledger's window at any payment, if it was longer than the dataset's
 
     @classmethod
     def of_job(cls, job: str, spent: Spending) -> "Witnessed":
@@ -237,7 +238,8 @@ class Books(Account):
 
     def testify(self, to_site: str = "") -> Witnessed:
         (sums, jobs), whole, kept = self.seen(), self.whole.seen(), self.statements.get(to_site)
-        return Witnessed(sums, self.window_days, self.nights, jobs, *whole, self.complete, kept)
+        seen = Witnessed(sums, self.window_days, self.nights, jobs, *whole, self.complete, kept)
+        return replace(seen, longest_days=max(self.longest_days.values(), default=0))
 
     def statement(self, with_unseen: bool) -> Statement:
         """`with_unseen` vouches that the site took no part in the jobs that it only heard of."""
@@ -265,7 +267,9 @@ class Books(Account):
         if not lost:
             self.hear(seen.exposure, seen.jobs)
             self.whole.hear(seen.mu_squared, seen.mu_squared_jobs)
+            self._prolong(self.unseen.keys() - self.paid, seen.longest_days)
             return
+        paid = dict(self.paid)
         if self.recover(seen.exposure, seen.jobs, ahead_days):
             self.nights = max(self.nights, seen.nights)
         self.whole.recover(seen.mu_squared, seen.mu_squared_jobs, ahead_days)
@@ -273,6 +277,12 @@ class Books(Account):
         self.complete &= seen.complete
         if seen.statement:
             self.take_back(seen.statement, ahead_days)
+        self._prolong({day for day, _ in self.paid.items() - paid.items()}, seen.longest_days)
+
+    def _prolong(self, days: set[date], window_days: int) -> None:
+        for day in sorted(days):
+            if window_days > self.longest_days.get(day, self.window_days):
+                self.longest_days[day] = window_days
 
     def take_back(self, own: Statement, ahead_days: int = 0) -> None:
         """Once the site has paid for all that it forgot: forgive what had ceased to count."""

@@ -87,8 +87,12 @@ class History(Struct):
         return began_us > self.began_us or (wiped and began_us == self.began_us)
 
     def is_lost_with(self, peers: list[str]) -> bool:
-        """Whether this site and all of these have gone back in time, and none has resumed."""
-        sites = [self.losses, *(self.heard_from(peer).losses for peer in peers)]
+        """Whether this site and all of these have gone back in time, and none has resumed.
+
+        Those that it first met after a restore are left out: they may have seen none of its past.
+        """
+        older = (peer for peer in peers if not 0 < self.restored_us < self.told_to(peer).first_us)
+        sites = [self.losses, *(self.heard_from(peer).losses for peer in older)]
         return all(any(x.went_back and not x.settlement for x in losses) for losses in sites)
 
     def gaps(self) -> list[tuple[int, int]]:
