@@ -24,6 +24,10 @@ LISTED = (
     "is a list of items; write one line for each user and item, or if it is one item's name, "
     "pass --verbatim-ids"
 )
+PADDED = (
+    "the item {!r:.80} differs from one of the dataset's only in the spaces around it; pad or trim "
+    "all exports alike, or if they are two items, pass --verbatim-ids"
+)
 HASHED_COLUMNS = 2**19  # up to which a table of their hashes stays in the cache
 
 
@@ -50,6 +54,10 @@ class Columns:
     @cached_property
     def _known(self) -> Names:
         return Names.of(pa.array(self.items, pa.large_string()))
+
+    @cached_property
+    def _known_trimmed(self) -> Names:
+        return _trimmed(self._known)
 
     def of(self, source: Source, entries: Entries) -> tuple[NDArray[np.int32], NDArray[np.uint64]]:
         """The column of each entry, and a hash of its item, which no catalogue changes.
@@ -99,6 +107,12 @@ class Columns:
                 for listed in lists_among(items, self._known, _may_be_rows(source, entries)):
                     first = int(np.argmax(positions == pc.index(items, listed).as_py()))
                     raise BadInput(f"{entries.where(first)}: the item {listed!r:.80} {LISTED}")
+                if (padded := unknown & (self._known_trimmed.find(_trimmed(names)) >= 0)).any():
+                    reject(
+                        padded[positions],
+                        entries.where,
+                        lambda i: PADDED.format(texts[positions[i]]),
+                    )
             if self.unknown_items == "refuse":
                 cause = "the item {!r} is not in the dataset's catalogue" + HINT
                 reject(
@@ -137,6 +151,11 @@ class Columns:
                 self.new = self.new.plus(more)
             numbers[missing] = late
         return numbers
+
+
+def _trimmed(names: Names) -> Names:
+    texts = pc.ascii_trim(names.texts, " ")
+    return names if texts.equals(names.texts) else Names.of(texts)
 
 
 def _may_be_rows(source: Source, entries: Entries) -> bool:
