@@ -89,7 +89,7 @@ class Status:
         status = SiteStatus(
             site=host.config.site,
             node=host.config.node,
-            now_us=host.now_us(),
+            now_us=host.clock.now_us(),
             leader=host.log.leader,
             nodes=nodes,
             links={peer: link for peer, link in links.items() if peer in sites.members},

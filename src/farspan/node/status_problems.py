@@ -121,7 +121,7 @@ def _of_node(status: SiteStatus, node: NodeStatus) -> Iterator[Problem]:
         advice = "Renew it with `farspan credentials`."
         yield warning(f"has a certificate that expires in {days:.0f} days", advice)
     if abs(offset_s := (health.now_us - status.now_us) / 1e6) > CLOCK_NOTICE_S:
-        yield warning(f"has a clock {offset_s:+.0f} s from node {status.node}'s", "Check NTP.")
+        yield warning(f"has a clock {offset_s:+.0f} s from the site's time", "Check NTP.")
 
 
 def _of_disks(status: SiteStatus) -> Iterator[Problem]:
