@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 from collections.abc import Callable, Collection, Coroutine
 from functools import partial
 from typing import Any, NoReturn
@@ -80,6 +81,7 @@ class Engine:
         """Of the node's memory budget, by what stays beside a job."""
         self._sites: dict[str, NodeSite] = {}
         self._working: dict[NodeSite, tuple[int, Shape]] = {}  # with the budget that each may use
+        self._uncollected: list[Shape] = []  # of ended jobs, whose matrices lie in reference cycles
         host.rpc.serve(OPEN, self._open)
         host.rpc.serve(CALL, self._serve)
         serve_room(host, self.scratch)
@@ -142,13 +144,17 @@ class Engine:
 
     def _close(self, jobs: Collection[str]) -> None:
         for job in jobs:
-            self._sites.pop(job).close()
+            (site := self._sites.pop(job)).close()
+            self._uncollected.append(self._shape(site.assignment.order))
             self.tiles.close(job)
 
     async def _clean_up(self) -> None:
         for _ in range(2):  # again, for what the jobs' last threads put there meanwhile
             self.scratch.drop_where(self._is_left_over)
             await self._host.io(self.scratch.release)
+            if not has_room_for_gaps(self._host.config.memory_bytes, self._uncollected):
+                self._uncollected.clear()
+                gc.collect()
             await asyncio.sleep(_SETTLE_S)
         if not self._sites:
             await self._host.io(release_freed_memory)
