@@ -250,12 +250,14 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [The nightly scores could keep an erased user](bug-nightly-scores-kept-erased-users.md)
 - [Files from spreadsheets and desktops were misread](bug-desktop-files.md)
 - [A large k passed the memory budget, and the plan did not know](bug-large-k-memory.md)
+- [Ended jobs kept their memory](bug-ended-jobs-kept-their-memory.md)
 - [An old client's many picks passed the memory budget](bug-old-clients-picks.md)
 - [Two signals for bots failed on unusual versions](bug-signals-of-unusual-versions.md)
 - [A later export was refused if the earlier one committed just then](bug-later-matrix-refused-in-a-race.md)
 - [An emptied part dropped its users, and an export that was written twice was summed](bug-files-that-may-lack-lines.md)
 - [A cut Delta commit, an erasure by order, and wide digits](bug-cut-commits-and-wide-digits.md)
 - [A missing part dropped its users, and padded ids escaped an erasure](bug-missing-parts-and-padded-ids.md)
+- [Padded items became other items](bug-padded-items.md)
 - [Huge scores miss their 1e-4 of a deviation](bug-digits-of-huge-scores.md)
 - [Random bots ranked first, but stayed under the bar](bug-random-bots-under-the-bar.md)
 
@@ -529,6 +531,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [The ceilings get nights refused beside heavy users](bug-ceilings-refuse-heavy-users.md)
 - [A report showed negative bytes, and an outage as bandwidth](bug-false-times-and-bytes-in-a-report.md)
 - [The status page misled in five places](bug-the-status-page-misled.md)
+- [One node's clock falsified the ages in its status and metrics](bug-ages-by-one-clock.md)
 - [The nodes' keys in Kubernetes](node-keys-in-kubernetes.md)
 - [The row bound can cost ordinary rows over 0.2%](bug-the-row-bound-s-own-cost.md)
 - [A revoked node got the wrong advice](bug-a-revoked-node-got-wrong-advice.md)
