@@ -4,6 +4,7 @@ import json
 import subprocess
 import sys
 from datetime import UTC, datetime
+from functools import partial
 
 import pyarrow as pa
 import pytest
@@ -12,6 +13,7 @@ from farspan import Client
 from farspan.errors import Forbidden
 from farspan.inputs.generate import Recipe, matrix
 from farspan.sim.federation import Federation
+from tests.campaign.patience import insist
 
 RECIPE = Recipe(rows=1000, columns=300, row_length=20, sites=2, tastes=10)
 
@@ -163,3 +165,35 @@ def test_a_refusal_begins_with_the_missing_role(federation):
     client = Client(federation.profile(federation.sites[0], "loader"))
     with pytest.raises(Forbidden, match=r"^this request needs the role scorer"):
         client.scores.lookup("any", ["ann"])
+
+
+@pytest.mark.parametrize("name", ["kept-on", "made-anew"])
+def test_no_repeat_says_erased_of_a_readmitted_user(farspan, federation, tmp_path, name):
+    rows, today = Client(federation.connect(federation.sites[0])).rows, datetime.now(UTC).date()
+    rows.create_dataset(name, columns=3)
+    (file := tmp_path / "plays.csv").write_text("user,item,plays\nann,0,5\nbo,1,7\n")
+    load = "ingest", name, file, "--id", "export", "--as-of", today
+    by_keys = "rows", "erase", name, "ann", "bo", "--id", "request"
+    by_file = "ingest", name, file, "--op", "erase", "--id", "list"
+    farspan(*load), farspan(*by_keys), farspan(*by_file)
+    if name == "made-anew":
+        insist("the deletion", partial(rows.delete_dataset, name))
+        insist("the declaration", partial(rows.create_dataset, name, columns=3))
+    assert "request" in farspan(*by_keys) and "erased 2 keys" in farspan(*by_file)
+    rows.readmit(name, ["ann"], today)
+    assert ("saved 1 row " if name == "made-anew" else "from an earlier run") in farspan(*load)
+    farspan("ingest", name, file, "--as-of", today)
+    for erasure in by_file, by_keys:
+        assert "leaves 1 key not erased" in farspan(*erasure, code=2)
+    assert "of which 1 had rows" in farspan(*by_file[:-1], "another")
+    farspan(*by_keys)
+
+
+def test_no_repeat_says_readmitted_of_a_user_who_was_erased_again(farspan, federation):
+    rows = Client(federation.connect(federation.sites[0])).rows
+    rows.create_dataset("twice", columns=3)
+    rows.erase("twice", ["ann", "bo"])
+    readmit = "rows", "readmit", "twice", "ann", "bo", "ann", "--from", "2026-01-05", "--id", "back"
+    assert farspan(*readmit) == farspan(*readmit)
+    rows.erase("twice", ["ann"])
+    assert "leaves 1 key not readmitted" in farspan(*readmit, code=2)

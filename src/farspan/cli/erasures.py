@@ -2,6 +2,7 @@
 
 import re
 import time
+from datetime import date
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -10,7 +11,8 @@ from typer import Argument, Option
 
 from farspan.cli.common import JsonOption, ProfileOption, connect, note, show, table
 from farspan.cli.rows import read_lines, rows, when
-from farspan.errors import BadInput, NotReady
+from farspan.errors import BadInput, Conflict, NotReady
+from farspan.units import describe_count
 
 if TYPE_CHECKING:
     from farspan.client.rows import RowsClient
@@ -54,12 +56,15 @@ def erase(
     client, words, within_s = RowsClient(connect(profile)), words or [], within_hours * 3600
     if all_datasets:
         _check_no_dataset(client, words)
-        receipts = client.erase_from_all(_keys(words, keys_file), within_s, batch_id)
+        keys = _keys(words, keys_file)
+        receipts = client.erase_from_all(keys, within_s, batch_id)
     elif words:
         keys = _keys(words[1:], keys_file)
         receipts = {words[0]: client.erase(words[0], keys, within_s, batch_id)}
     else:
         raise BadInput("name a dataset, or pass --all-datasets")
+    for name in receipts if batch_id else ():
+        check_still_erased(client, name, len(set(keys)) - _count_erased(client, name, keys))
 
     give_up_s = time.monotonic() + wait_s
     found = {name: _follow(client, receipt, give_up_s) for name, receipt in receipts.items()}
@@ -71,10 +76,7 @@ def erase(
     lines = [[name, *_line(erasure)] for name, erasure in found.items()]
     show(found if all_datasets else found[words[0]], as_json, table(["dataset", *HEADER], lines))
     for name in (name for name, receipt in receipts.items() if not receipt.index):
-        note(
-            f"nothing has changed, since a deleted dataset {name} took this very erasure; "
-            "if the keys were readmitted and this is a new request, give it another --id"
-        )
+        note(f"nothing has changed, since a deleted dataset {name} took this very erasure")
     if all(receipt.found == 0 for receipt in receipts.values()):
         note(f"none of the keys had a row at site {client.site}; check their spelling and the site")
 
@@ -119,8 +121,12 @@ def readmit(
     from farspan.client.rows import RowsClient
 
     client = RowsClient(connect(profile))
-    named = dataset, _keys(keys or [], keys_file), from_day, readmission_id
+    keys = _keys(keys or [], keys_file)
+    named = dataset, keys, from_day, readmission_id
     done = client.readmit(*named, after=after or (), before=before or ())
+    if readmission_id:
+        undone = _count_erased(client, dataset, keys, done.from_day) - done.overruled
+        _check_not_undone(client, dataset, undone, "readmitted", "erasure or readmission")
     lines = [f"{dataset}: readmitted {done.found:,} of {done.keys:,} keys from {done.from_day} on"]
     if done.overruled:
         lines.append(f"{done.overruled:,} stay erased, since they were erased again later")
@@ -129,6 +135,27 @@ def readmit(
             f"the others were not erased at site {client.site}, so nothing changes for them"
         )
     show(done, as_json, "\n".join(lines))
+
+
+def check_still_erased(client: "RowsClient", dataset: str, readmitted: int) -> None:
+    _check_not_undone(client, dataset, readmitted, "erased", "readmission")
+
+
+def _check_not_undone(client: "RowsClient", dataset: str, keys: int, aim: str, cause: str) -> None:
+    """A repeat changes nothing, so it must not pass for a new request. A recovery asks for it."""
+    if keys > 0:
+        problem = (
+            f"this leaves {describe_count(keys, 'key')} not {aim} in dataset {dataset}, since the "
+            f"request with this --id was followed by a later {cause}; if this is a new request, "
+            "give it another --id"
+        )
+        if not client.holdings(dataset).replaying:
+            raise Conflict(problem)
+        note(problem)
+
+
+def _count_erased(client: "RowsClient", dataset: str, keys: list[str], day: date = date.max) -> int:
+    return len(client.erased(dataset, list(set(keys)), day) or ())
 
 
 def _check_no_dataset(client: "RowsClient", keys: list[str]) -> None:

@@ -118,7 +118,9 @@ def load(
     connection: Connection, dataset: str, files: list[str], quiet: bool, **options: Any
 ) -> "Loaded | History":
     """`Client.ingest`, with its readings and progress on standard error."""
-    from farspan.client.history import ingest_any
+    from farspan.cli.erasures import check_still_erased
+    from farspan.client.history import History, ingest_any
+    from farspan.client.rows import RowsClient
 
     with Steps(quiet) as steps:
         loaded = ingest_any(
@@ -129,6 +131,8 @@ def load(
             on_progress=lambda stage, share: steps.show(stage, share, f"{int(share * 10)}0%"),
             **options,
         )
+    if not isinstance(loaded, History):
+        check_still_erased(RowsClient(connection), dataset, loaded.readmitted)
     if loaded.seal_held:
         note(
             f"jobs still wait for {options['seal']}, since another load for it has not committed; "
@@ -180,6 +184,8 @@ def _describe_load(loaded: "Loaded", name: str, full: bool) -> str:
 
 
 def _outcome(loaded: "Loaded") -> str:
+    if loaded.readmitted:
+        return f"repeated an erasure of {loaded.rows:,} keys, {loaded.readmitted:,} now readmitted"
     if loaded.op == "erase":
         found = "" if loaded.found is None else f", of which {loaded.found:,} had rows"
         return f"erased {loaded.rows:,} keys{found}"

@@ -69,6 +69,7 @@ class Loaded(Struct, frozen=True):
     seal_held: bool = False  # its label does not count yet, since another load holds it
     day: date | None = None
     found: int | None = None  # of an erasure's keys, those that had rows; None if not counted
+    readmitted: int = 0  # of a repeated erasure's keys, those that are no longer erased
 
 
 class Run(Struct, frozen=True, kw_only=True):
@@ -161,7 +162,8 @@ def ingest(
     must agree with it, unless `any_day`. Without a window, `as_of` is the day of the export, and
     the load is refused if a later export has been loaded, unless `any_day`. After a `full` load,
     the rows that it lacks are gone: from that day, if it has one. With `night`, the id names a
-    night, and a `replace` is also refused if the id of a later one has been loaded.
+    night, and a `replace` is also refused if the id of a later one has been loaded. So is an
+    addition, if that one was a full load.
 
     A matrix's keys are `key_prefix` and its row numbers. It replaces stored rows with those keys
     only if `same_users` says that they are of the same users. By default, they are if they come
@@ -424,7 +426,7 @@ def begin(client: RowsClient, dataset: str, staged: Staged, run: Run, trial: boo
         seen_index=run.seen_index,
         unlike=run.unlike,
         origin=origin_of(staged.sources, run) if run.day else "",
-        night=run.night and staged.op == "replace",
+        night=run.night and staged.op != "erase",
     )
     return client.begin_load(dataset, request, trial=trial)
 
@@ -541,4 +543,7 @@ def _erase(
     held = run.seal is not None and not seal_unless_held(client, dataset, run.seal)
     counts = [each.found for each in receipts if each and each.found is not None]
     loaded = Loaded(dataset, name, "erase", rows, 0, len(receipts), earlier, seal_held=held)
+    for keys in ([*set(staged.batch(number).keys)] for number in range(len(staged)) if run.load_id):
+        erased = client.erased(dataset, keys, date.max) or ()
+        loaded = replace(loaded, readmitted=loaded.readmitted + len(keys) - len(erased))
     return replace(loaded, found=sum(counts) if len(counts) == len(receipts) else None)

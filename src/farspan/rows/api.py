@@ -275,6 +275,7 @@ class Holdings(Struct, frozen=True):
     unreadable_days: list[date] = field(default_factory=list)
     lost_awaited: int = 0  # of the unreadable files, those with names of awaited items
     loads_to_send: list[str] = field(default_factory=list)  # to run again, beside those batches
+    replaying: bool = False  # the site has lost its past, and has not resumed
 
 
 class BlockingRow(Struct, frozen=True):

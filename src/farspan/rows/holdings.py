@@ -39,6 +39,7 @@ def holdings_of(store: Store, ledger: Ledger) -> Holdings:
         lost_awaited=len(losses.unreadable(state, ledger.awaited_files(), live)),
         unreadable_days=sorted(filter(None, {ledger.segments[file].day for file in lost})),
         loads_to_send=list(dict.fromkeys(loads)) if enough else [],
+        replaying=state.replaying,
     )
 
 
