@@ -19,3 +19,14 @@ Every row was then taken for one of the version's own, so new users' recall was 
 Taking all later rows for new ones was rejected: after a nightly full export, it would flatter a large k. The bound never does. It is loose if the same users were loaded many times without `--full`, or if a full load has brought other users in place of the old ones.
 
 `test_newer_users_are_told_apart_once_the_version_s_rows_are_gone` shows it. It costs one more read of the current rows.
+
+## Users who were loaded several times
+
+The receipts count a user once for each load, so three loads of the same users left room for every newcomer. Recall was
+0.066 for a true 0.077. But the manifest states how many rows each site had, and that number now limits the bound too.
+The case `loaded-thrice` of the same test shows it on node processes. It costs nothing. Under an `epsilon` that number
+has noise, which shifts the bound by as many rows.
+
+Users who have left are still taken for newcomers' earlier selves. After a full load, a site whose users have all
+changed stores the same stamps and counts as one whose users have all stayed. Only the old keys could tell the two apart,
+and those went with the version's rows. `tests/known/test_evaluation.py` has that case.

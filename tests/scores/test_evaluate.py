@@ -107,10 +107,12 @@ def test_a_version_without_a_mean_states_no_recall_by_popularity(sites):
     assert popular.recall is None and whole.recall > 0
 
 
-@pytest.mark.parametrize("name", ["elsewhere-before", "kept", "exported-again"])
+@pytest.mark.parametrize("name", ["elsewhere-before", "kept", "exported-again", "loaded-thrice"])
 def test_newer_users_are_told_apart_once_the_version_s_rows_are_gone(sites, name):
     sites.declare(name, WIDTH)
     sites.put(name, keys(ROWS), X, sites.there if name == "elsewhere-before" else sites.here)
+    for _ in range(2 * (name == "loaded-thrice")):
+        sites.put(name, keys(ROWS), X)
     sites.put(name, ["gone"], X[:1])
     model = sites.fit(f"{name}-64", name, k=64)
     sites.put(name, keys(ROWS, "new"), UNSEEN)

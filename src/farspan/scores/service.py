@@ -169,8 +169,9 @@ class ScoreService:
             old = await seniority.saved_by(Shards(store), own, now, asked.part, parts)
         except Refused:
             return any_row  # reading the part says why
-        most = seniority.most_rewritten(store.state.ledger(own.dataset), own, len(old) * parts)
-        return old, most / parts
+        ledger, solution = store.state.ledger(own.dataset), manifest.solution
+        total = (solution.site_rows or {}).get(self._host.config.site, solution.rows)
+        return old, seniority.most_rewritten(ledger, own, len(old) * parts, total) / parts
 
     async def _keys_at(self, own: Cut, manifest: Manifest, asked: TrialRequest) -> Array:
         scope = replace(

@@ -1,7 +1,5 @@
 """Which of today's rows a cut had that can no longer be read."""
 
-import math
-
 import numpy as np
 
 from farspan.rows.reading.shards import Shards
@@ -19,14 +17,15 @@ async def saved_by(shards: Shards, then: Cut, now: Cut, index: int, count: int) 
     return np.concatenate(old)
 
 
-def most_rewritten(ledger: Ledger, then: Cut, remaining: int) -> float:
+def most_rewritten(ledger: Ledger, then: Cut, remaining: int, total: int) -> int:
     """A bound on the cut's rows that look new, since later changes have taken their place.
 
-    `remaining` rows are known to be the cut's.
+    The cut had at most `total` rows, and `remaining` ones are known to be among them.
     """
     receipts = [each for each in ledger.receipts.values() if each.op != "erase"]
+    unaccounted = max(0, total - remaining)
     if len(ledger.receipts) >= KEPT_RECEIPTS:
-        return math.inf
+        return unaccounted
     changed = {each.day for each in receipts if each.time_us > then.cutoff_us}
     starts_us = retention.starts_us(receipts, then.cutoff_us)
     saved = sum(
@@ -34,4 +33,4 @@ def most_rewritten(ledger: Ledger, then: Cut, remaining: int) -> float:
         for each in receipts
         if each.day in changed and starts_us[each.day] <= each.time_us <= then.cutoff_us
     )
-    return saved if ledger.dataset.window_days else max(0, saved - remaining)
+    return min(unaccounted, saved if ledger.dataset.window_days else max(0, saved - remaining))
