@@ -38,3 +38,16 @@ Equal requests rule out a right answer, but not a refusal. A refusal is a fix if
 | **Equal lines for one day, from the same unchanged files** | [Chosen](bug-one-file-added-twice-to-a-day.md). Two equal hours are two files, or one that was written twice. |
 
 So the argument holds for readmissions. For additions it had overlooked that the loader knows more than its requests say.
+
+## Other cases in which the evidence is gone
+
+| case | why the site cannot decide |
+| --- | --- |
+| A replayed full load whose overlap no site has a note of | The backup, the notes and the replayed requests are the same as if the other load had come first. To always have a note, a full load would have to wait for another site, which a site that is cut off cannot do. Even that fails if all sites are restored. |
+| A replay with files that have changed since | Say a night left a user out, she was readmitted, and a correction brought her in. If both runs are replayed with the corrected files, the second is a plain rerun, which must not bring her in. |
+| [An old batch of fractions](bug-old-sums-in-another-order.md) in another order | Once its rows are folded, only a hash of one order's bytes is left. Accepting it unseen would acknowledge other content too, so it is refused. |
+
+[An unfinished addition of 0.4.0](upgrading-the-rows-table.md) is different, since a fix is possible. Its batches could
+be retired until compaction sums them with the later ones, but that is soon. After that, the loader would have to split
+its lines by the old hash, and search for the bounds that the upgrade has dropped. Neither was built. The rerun is
+refused with the way on, and no line counts twice.

@@ -371,3 +371,78 @@ def test_names_that_say_nothing_against_their_order_load(names):
     *earlier, last = names.split()
     guards.check_night(ledger_with(earlier), last)
     assert (night_names.compare(last, earlier[-1]) or 0) <= 0
+
+
+@pytest.mark.parametrize("names", ["week-02 week-50", "full-7 delta-6", "2026-01-05-2 2026-01-05"])
+def test_a_late_night_is_refused_even_if_its_name_does_not_show_it(site, tmp_path, names):
+    newer, late = names.split()
+    site.declare()
+    run_night(site, tmp_path, newer, [("ann", "a", 1)])
+    with pytest.raises(Conflict):
+        run_night(site, tmp_path, late, [("ann", "b", 1)])
+
+
+@pytest.mark.parametrize("full", [False, True])
+@pytest.mark.parametrize(
+    "names", ["delta-5 full-7 delta-6", "full-1 delta-2 delta-8 full-7", "jan-4 jan-5-v2 jan-5"]
+)
+def test_a_night_that_may_be_late_changes_nothing_until_it_is_declared(site, tmp_path, names, full):
+    *earlier, late = names.split()
+    site.declare()
+    for name in earlier:
+        run_night(site, tmp_path, name, newer := [("ann", "a", 1)])
+    with pytest.raises(Conflict, match=f"those of {earlier[-1]};"):
+        run_night(site, tmp_path, late, lines := [("bo" if full else "ann", "b", 1)], full=full)
+    site.check(newer)
+    assert not (site.ledger.open_loads or site.ledger.holder_of(late) or site.sealed(late))
+    run_night(site, tmp_path, late, full=full, any_day=True)
+    site.check(lines)
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        "delta-5 delta-6 full-7 delta-8 full-9",
+        "full-1 delta-1 delta-2 delta-3 full-2 delta-4 full-3",
+        "app-107 !web-6 app-108 web-7",
+        "2026-01-05-2 !2026-01-05 2026-01-06-1 2026-01-06",
+        "2026-01-05-noon 2026-01-05",
+        "2026-01-05T14 2026-01-05",
+        "2026-01-05 2026-01-05-2 2026-01-06",
+        "delta-tue full-wed delta-thu",
+        "delta-dec-30 full-dec-31 delta-jan-1",
+        "full-sun delta-mon",
+        "full-dec-31 delta-jan-1",
+        "week-60 week-100",
+    ],
+)
+def test_series_of_nights_load_beside_each_other(site, tmp_path, names):
+    site.declare()
+    for value, name in enumerate(names.split(), 1):
+        run_night(site, tmp_path, name.lstrip("!"), [("ann", "a", value)], any_day="!" in name)
+    site.check([("ann", "a", value)])
+
+
+def test_feeds_of_other_users_need_no_order(site, tmp_path):
+    site.declare()
+    for name in "app-107", "web-6", "app-108", "web-7":
+        run_night(site, tmp_path, name, [(name[:3], "a", int(name[4:]))])
+    site.check([("app", "a", 108), ("web", "a", 7)])
+
+
+@pytest.mark.parametrize("name", ["2026-01-0{}", "jan-{}", "n{}"])
+def test_a_late_addition_does_not_follow_the_full_night_that_has_it(site, gate, tmp_path, name):
+    def night(day, value=0, **options):
+        run_night(site, tmp_path, name.format(day), value and [("ann", "a", value)], **options)
+
+    site.declare()
+    night(1, 10, op="add"), night(2, op="add"), night(3, 15, full=True), night(1, op="add")
+    with pytest.raises(Conflict, match="may count twice"):
+        night(2, 5)
+    night(5, 1, op="add"), night(4, 1, op="add")
+    site.check([("ann", "a", 17)])
+    gate.before("commit", lambda: night(7, 20, full=True))
+    with pytest.raises(Conflict, match="may count twice"):
+        night(6, 3, op="add")
+    night(6, op="add", any_day=True)
+    site.check([("ann", "a", 23)])

@@ -4,11 +4,13 @@ A test may fail only by the error that its mark names. Any other is another faul
 """
 
 import asyncio
+from functools import partial
 
 import pytest
 
 from farspan.errors import Conflict
-from tests.inputs.conftest import services, site  # noqa: F401
+from tests.campaign.patience import insist
+from tests.inputs.conftest import gate, services, site  # noqa: F401
 from tests.inputs.site import TODAY, YESTERDAY
 from tests.inputs.test_nightly import run_night
 from tests.inputs.test_repeats import AMOUNTS, amounts, earlier_release
@@ -57,8 +59,8 @@ def test_an_earlier_release_s_addition_is_known_in_another_order_once_folded(sit
 
 
 @known("by its name, it may as well be a later night")
-@pytest.mark.parametrize("names", ["week-02 week-50", "full-7 delta-6", "2026-01-05-2 2026-01-05"])
-def test_a_late_night_is_refused_even_if_its_name_does_not_show_it(site, tmp_path, names):
+@pytest.mark.parametrize("names", ["day-002 day-360", "easter carnival"])
+def test_a_late_night_is_refused_even_if_its_name_goes_up_or_has_no_order(site, tmp_path, names):
     newer, late = names.split()
     site.declare()
     run_night(site, tmp_path, newer, [("ann", "a", 1)])
@@ -94,3 +96,33 @@ def test_an_unfinished_addition_of_0_4_0_that_others_followed_can_be_finished(wi
         await Earlier(rows).put("event", later)
         await run_load(rows, whole, id="night")
         assert await present(rows) == expected_fold([whole, later])
+
+
+@known("the replay takes the beginning of a run that never committed")
+def test_a_replayed_full_load_keeps_nothing_for_a_dead_run_of_its_lines(site, gate):
+    export = [("bo", "a", 1)]
+    site.declare()
+    gate.die_before("commit", site.load, export, full=True, as_of=YESTERDAY)
+    site.call(site.service.set_replaying(True))
+    site.load([("ann", "b", 1)], op="add", load_id="signups", replay=True)
+    site.load(export, full=True, as_of=TODAY, replay=True)
+    if hash_of("ann") in site.rows():
+        pytest.fail("the addition is kept")
+
+
+@known("the note of an overlap fits every run of the same lines")
+@on_stage()
+async def test_a_replayed_full_load_keeps_nothing_for_an_earlier_run_s_overlap(stage):
+    def both():
+        loader.add(1), loader.export()
+
+    await (loader := Loader(stage, "unnamed")).declare()
+    loader.add = partial(loader.load, "ann")
+    await asyncio.to_thread(loader.export, meanwhile=[1])
+    await stage.back_up("b")
+    await asyncio.to_thread(both)
+    await loader.lose_all_since_the_backup()
+    await asyncio.to_thread(loader.add, 1)
+    await asyncio.to_thread(insist, "the replay", loader.export)
+    if hash_of("ann") in await loader.rows():
+        pytest.fail("the other load is kept")

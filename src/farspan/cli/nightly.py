@@ -139,7 +139,7 @@ def _load_night(
     ordered = not (window_days or options["any_day"] or options["op"] == "add")
     if not (window_days or options["day_column"]):
         options["as_of"] = nights.export_day(night) if ordered else nights.day_in(night)
-        options["night"] = ordered
+        options["night"] = not options["any_day"]
         if options["op"] == "add" and not day:  # a day may have several nights with equal lines
             options["any_day"] = True
     elif not options["day_column"]:

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterable, Iterator
 from datetime import date
 from functools import partial
+from itertools import islice, takewhile
 from typing import NamedTuple
 
 from farspan.errors import Conflict
@@ -11,6 +12,8 @@ from farspan.rows.batch import Op
 from farspan.rows.state import FOREVER_US, Ledger, OpenLoad
 from farspan.rows.table import exports, night_names
 from farspan.rows.table.retention import Period
+
+RECENT_LOADS = 1000  # whose names are read for each batch of a night
 
 
 class Guard(NamedTuple):
@@ -28,7 +31,8 @@ class Guard(NamedTuple):
 def of_load(ledger: Ledger, running: OpenLoad) -> list[Guard]:
     load = running.load
     dated = [] if running.any_day else of_export(ledger, load.op, load.as_of, exports.FOR_LOAD)
-    return [*dated, *of_matrix(ledger, load, running.numbered)]
+    named = of_night(ledger, load) if running.night else []
+    return [*dated, *named, *of_matrix(ledger, load, running.numbered)]
 
 
 def last_change_us(ledger: Ledger, running: OpenLoad) -> int:
@@ -87,26 +91,97 @@ def keys_collide(dataset: str) -> Conflict:
     )
 
 
+def check_order(ledger: Ledger, load: Load | LoadRequest) -> None:
+    """Raise Conflict if a night comes too late, whatever its keys."""
+    if not (night := load.id) or _is_correction(ledger, night):
+        return
+    if load.op == "replace":
+        check_night(ledger, night)
+        if load.full and (later := _doubtful_night(ledger, night)):
+            raise _undoes_night(ledger, night, later, is_sure=False)
+    elif later := _later_full_night(ledger, night):
+        raise Conflict(
+            f"night {night} may count twice in dataset {ledger.dataset.name}, which has the later "
+            f"full export {later.id}; if that lacks its lines, pass --any-day"
+        )
+
+
 def check_night(ledger: Ledger, night: str) -> None:
     """Raise Conflict unless a new night's name follows those that it can be compared with."""
-    own = ledger.committed.get(night)
-    if own and (own.rows or ledger.writers_of(None).last_us > own.time_us):
-        return  # the rules for corrections decide
     if later := _later_night(ledger, night):
-        is_dated = night_names.days_in(night)
-        raise Conflict(
-            f"night {night} would replace newer rows of dataset {ledger.dataset.name}, which has "
-            f"those of {later.id}; to load it, pass --any-day, and then load the later nights "
-            "again under new ids"
-            + ("" if is_dated else "; if it is in fact the newest, pass --any-day this once")
-        )
+        raise _undoes_night(ledger, night, later, is_sure=bool(night_names.days_in(night)))
+
+
+def of_night(ledger: Ledger, load: Load) -> list[Guard]:
+    """Where names leave the order open, it matters only for the users that both nights have."""
+    if load.op != "replace" or _is_correction(ledger, load.id):
+        return []
+    if not (later := _doubtful_night(ledger, load.id)):
+        return []
+    refusal = _undoes_night(ledger, load.id, later, is_sure=False)
+    return [Guard(refusal, lambda: [(later.time_us, FOREVER_US)])]
+
+
+def _is_correction(ledger: Ledger, night: str) -> bool:
+    """If so, the rules for corrections decide."""
+    own = ledger.committed.get(night)
+    return bool(own and (own.rows or ledger.writers_of(None).last_us > own.time_us))
+
+
+def _undoes_night(ledger: Ledger, night: str, later: Load, is_sure: bool) -> Conflict:
+    return Conflict(
+        f"night {night} would replace newer rows of dataset {ledger.dataset.name}, which has "
+        f"those of {later.id}; to load it, pass --any-day, and then load the later nights "
+        "again under new ids"
+        + ("" if is_sure else "; if it is in fact the newest, pass --any-day this once")
+    )
+
+
+def _later_full_night(ledger: Ledger, night: str) -> Load | None:
+    """The last full load, if it would have dropped this addition had that come in time."""
+    last = islice((each for each in reversed(ledger.committed.values()) if each.full), 1)
+    for load, ahead in _comparable(night, last):
+        since = takewhile(load.__ne__, reversed(ledger.committed.values()))
+        # Names without a year may have gone round since an old one.
+        is_next = next((own < 0 for _, own in _comparable(night, since)), False)
+        if ahead > 0 and not _is_mistyped(ledger, load):
+            return load if night_names.days_in(night) or not is_next else None
+    return None
+
+
+def _doubtful_night(ledger: Ledger, night: str) -> Load | None:
+    """The first night of another series that may be later, since the last one of its own series.
+
+    There is none once the loads have shown that the two series are numbered apart.
+    """
+    latest = islice(reversed(ledger.committed.values()), RECENT_LOADS)
+    nights = [each for each in latest if each.rows and each.op == "replace" and _is_night(each)]
+    own = night_names.spelling(night)
+    others = list(takewhile(lambda each: night_names.spelling(each.id) != own, nights))
+    last, *before = [each.id for each in nights[len(others) :]] or [""]
+    later = [each for each in others if night_names.may_follow(each.id, night)]
+    if not later or any(night_names.may_follow(each, last) for each in before):
+        return None
+    # In one numbering, the other series would have gone on from above the last night's number.
+    has_own_numbers = last and night_names.compare(last, others[-1].id) is None
+    if has_own_numbers and not night_names.may_follow(others[-1].id, last):
+        return None
+    return later[-1]
+
+
+def _is_mistyped(ledger: Ledger, load: Load) -> bool:
+    return bool(load.as_of and load.as_of > (ledger.newest_export or date.min))
+
+
+def _is_night(load: Load) -> bool:
+    return load.seal == load.id or load.as_of in night_names.days_in(load.id)
 
 
 def _later_night(ledger: Ledger, night: str) -> Load | None:
     """Additions come in any order, so it looks back as far as the last night that replaced rows."""
     for load, ahead in _comparable(night, reversed(ledger.committed.values())):
-        if load.as_of and load.as_of > (ledger.newest_export or date.min):
-            continue  # its date was mistyped
+        if _is_mistyped(ledger, load):
+            continue
         if ahead > 0:
             return load
         if load.op == "replace":
@@ -121,7 +196,7 @@ def _later_night(ledger: Ledger, night: str) -> Load | None:
 def _comparable(night: str, loads: Iterable[Load]) -> Iterator[tuple[Load, int]]:
     """Those with rows and with a name like the night's, each with how far it is ahead of that."""
     for load in loads:
-        is_night = load.seal == load.id or load.as_of in night_names.days_in(load.id)
+        is_night = _is_night(load)
         if load.rows and (ahead := night_names.compare(night, load.id, is_night)) is not None:
             yield load, ahead
 

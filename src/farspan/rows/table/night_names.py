@@ -19,6 +19,7 @@ MONTH, WEEKDAY, NUMBER, TIME = "M", "W", "N", "T"
 WEEKS = ("w", "wk", "week")
 _HASH = re.compile(r"\b(?![\da-f]*(feb|dec))(?=\d*[a-f])[\da-f]{7,}\b.*")  # and all after it
 _CYCLES = {MONTH: 12, WEEKDAY: 7}
+_WEEKS_A_YEAR = 53
 _TURNS = {  # from the end of a week or a year to the start of the next
     WEEKDAY: {(6, 0)},
     MONTH: {(11, 0)},
@@ -63,9 +64,31 @@ def compare(night: str, other: str, is_night: bool = True) -> int | None:
         return 1  # the numbers fit as days of one month
     if _TURNS.get(kind, set()) & {(place, its_place), (its_place, place)}:
         return -ahead
-    if (cycle := _CYCLES.get(kind)) and ahead % cycle <= cycle // 3:
+    cycle = _WEEKS_A_YEAR if (_week(own), _week(its)) == (place, its_place) else _CYCLES.get(kind)
+    if cycle and ahead % cycle <= cycle // 3:
         return 1  # it may be from the end of the cycle before
     return ahead
+
+
+def may_follow(other: str, night: str) -> bool:
+    """Whether the other name is a later night's by one reading, though it is spelled otherwise.
+
+    `full-7` and `delta-6` may share their numbers, and `jan-5-2` may be a second `jan-5`.
+    """
+    own, its, rest = _parts(night), _parts(other), other.removeprefix(night)
+    if rest != other and len(own) < len(its) and own == its[: len(own)]:
+        is_time = re.search(r"(?i)\d(\d|[-_.]?[ap]m)", rest) or its[len(own)].kind == TIME
+        return not is_time  # the day's last export may follow those of its hours
+    own, its = ([part for part in each if part.kind in _TURNS] for each in (own, its))
+    if [part.kind for part in own] != [part.kind for part in its] or days_in(night):
+        return False
+    first = _differences(own, its)[:1]
+    return any(a < b and (b, a) not in _TURNS[kind] for kind, a, b in first)
+
+
+def spelling(night: str) -> list[str]:
+    """What the names of one series of nights have in common."""
+    return [part.kind for part in _parts(night)]
 
 
 def is_between(night: str, first: str, last: str) -> bool:
@@ -79,6 +102,14 @@ def is_between(night: str, first: str, last: str) -> bool:
             return False
     steps = pairwise([_parts(first), own, its, _parts(first)])
     return sum(a < b for step in steps for _, a, b in _differences(*step)[:1]) == 2
+
+
+def _week(parts: list[_Part]) -> int | None:
+    """Its first number, if that can be a week of a year."""
+    for before, part in pairwise([_Part(""), *parts]):
+        if part.kind == NUMBER:
+            return part.place if before.kind in WEEKS and part.place <= _WEEKS_A_YEAR else None
+    return None
 
 
 def _is_days_after(own: list[_Part], its: list[_Part]) -> bool:

@@ -47,8 +47,8 @@ class Collisions:
         own = ledger.committed.get(request.id or "")
         if own and (own.has_lines_of(request) or not request.correct):  # its id decides
             return
-        if request.night and request.id:
-            guards.check_night(ledger, request.id)
+        if request.night:
+            guards.check_order(ledger, request)
         if numbered := request.numbered:
             rows = range(numbered.rows)
             numbers = {*rows[:PROBED_ROWS], *rows[:: len(rows) // PROBED_ROWS + 1], rows[-1]}
@@ -94,7 +94,7 @@ class Collisions:
         state, day = self._store.state, running.load.day
         seen_us = (ledger := state.ledger(dataset)).clock_us
         if running.night:
-            guards.check_night(ledger, running.load.id)
+            guards.check_order(ledger, running.load)
         staged, index = dict(map(running.segment, running.staged)), SpanIndex()
         checked_us = min((part.checked_us for part in running.staged.values()), default=seen_us)
         for guard in guards.of_load(ledger, running):

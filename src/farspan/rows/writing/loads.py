@@ -171,12 +171,13 @@ class Loads:
 
     @asynccontextmanager
     async def _refusing(self, dataset: str, ticket: str) -> AsyncIterator[None]:
-        """A correction that is refused after its beginning leaves all as if it had not begun."""
+        """A correction or night that is refused after its beginning leaves all as it was."""
         try:
             yield
         except Conflict:
-            loads = (each.load for each in self._store.state.ledger(dataset).open_loads.values())
-            if load := next((e for e in loads if e.ticket == ticket and e.corrects), None):
+            running = self._store.state.ledger(dataset).open_loads.values()
+            loads = (each.load for each in running if each.load.corrects or each.night)
+            if load := next((each for each in loads if each.ticket == ticket), None):
                 await self._store.table.propose(RefuseCorrection(dataset, load.id, ticket))
             raise
 
