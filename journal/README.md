@@ -210,6 +210,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Checking a load's keys against rows that keep coming](guarded-rows.md)
 - [Two mistakes that no site can recognise](what-no-load-can-tell.md)
 - [A late night passed for the next cycle's, and a morning for a late night](bug-late-night-passed-for-the-next-cycle.md)
+- [A late night of another series replaced newer rows, or counted twice](bug-late-night-of-another-series.md)
 - [Three faults of nights without files](bug-three-faults-of-empty-nights.md)
 - [A renewed job lacked a correction that came as it made its cut](bug-correction-between-seal-and-cut.md)
 - [A replayed full load dropped the loads that had overlapped it](bug-replay-forgot-what-overlapped.md)
@@ -421,6 +422,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [What no recovery can do](limits-of-recovery.md)
 - [A recovering site still guessed, and revived an erased user](bug-a-guess-revived-an-erased-user.md)
 - [An old erasure took a user's new rows in the next dataset](bug-an-old-erasure-took-new-rows.md)
+- [A repeated erasure said "erased" of a user who was not](bug-a-repeat-said-erased.md)
 - [A site that had gone back hid its first backup](bug-the-first-backup-was-hidden.md)
 - [A deletion outdated what a restored site had listed or taken](bug-a-deletion-outdated-the-restore.md)
 - [A witness's second answer put erasures in the wrong order](bug-a-second-answer-reordered-erasures.md)
