@@ -350,6 +350,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Two jobs around an erasure show the row's number of entries](bug-entries-show-an-erased-row-s-length.md)
 - [The total epsilon can pass 1,000 under the default limit](bug-total-epsilon-over-a-thousand.md)
 - [A site that lost a job's messages went on under a new policy](bug-policy-lost-with-a-job-s-messages.md)
+- [Noise in a site's number of rows passed for a change](bug-noise-passed-for-a-change-of-rows.md)
+- [The forecast refused a job whose components had not yet appeared](bug-forecast-of-growing-values.md)
 
 </details>
 
