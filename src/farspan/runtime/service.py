@@ -6,6 +6,7 @@ import gc
 from collections.abc import Callable, Collection, Coroutine
 from functools import partial
 from typing import Any, NoReturn
+from weakref import WeakKeyDictionary
 
 import msgspec
 
@@ -81,6 +82,7 @@ class Engine:
         """Of the node's memory budget, by what stays beside a job."""
         self._sites: dict[str, NodeSite] = {}
         self._working: dict[NodeSite, tuple[int, Shape]] = {}  # with the budget that each may use
+        self._worked = WeakKeyDictionary[NodeSite, Shape]()
         self._uncollected: list[Shape] = []  # of ended jobs, whose matrices lie in reference cycles
         host.rpc.serve(OPEN, self._open)
         host.rpc.serve(CALL, self._serve)
@@ -145,7 +147,8 @@ class Engine:
     def _close(self, jobs: Collection[str]) -> None:
         for job in jobs:
             (site := self._sites.pop(job)).close()
-            self._uncollected.append(self._shape(site.assignment.order))
+            if site in self._worked:
+                self._uncollected.append(self._worked[site])
             self.tiles.close(job)
 
     async def _clean_up(self) -> None:
@@ -217,6 +220,7 @@ class Engine:
 
         async def program() -> tuple[Solution, list[bytes]]:
             self._working[site] = budget_bytes, shape
+            self._worked[site] = self._working[site][1]
             self._share_memory()
             try:
                 solving = solve(site, job, source, tiles)
