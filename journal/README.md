@@ -543,6 +543,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [The campaign waited for a job that it had not submitted again](bug-campaign-ended-on-a-spent-budget.md)
 - [The test of streams needed a fast sender](bug-streams-test-on-a-busy-machine.md)
 - [What the fixes since 0.7.0 cost an ordinary night](what-the-fixes-cost-a-night.md)
+- [A test wiped a site before its witness was back](bug-wipes-in-quick-succession.md)
 - [Six jobs of the fault campaign shared one deadline](bug-six-jobs-shared-one-deadline.md)
 
 </details>

@@ -9,13 +9,14 @@ from farspan.errors import Conflict, NotReady
 from farspan.jobs import repair
 from farspan.jobs.catch_up import CatchingUp
 from farspan.jobs.commands import Ask, CheckMark, Fetched
+from farspan.jobs.erasure_memory import ErasureMemory
 from farspan.jobs.site import SiteServices
 from farspan.jobs.statements import Statements
 from tests.backup.staged import backups, resume, wipe
 from tests.backup.test_joining import add_c, found_without_c, kept
 from tests.backup.test_recovery import lose_all
 from tests.jobs.stage import on_stage
-from tests.jobs.test_lost_erasures import remembered
+from tests.jobs.test_lost_erasures import remembered, witnesses
 from tests.jobs.test_pasts import clean_up, commit_and_close, declare, run
 from tests.support.site import eventually
 
@@ -56,6 +57,7 @@ async def test_a_deleted_dataset_s_erasures_are_told_to_sites_that_have_lost_the
     await delete_everywhere(stage)
     for site in order:
         await eventually(lambda: all(remembered(stage, at) for at in "ac"), 60)
+        await eventually(lambda: len(witnesses(stage, site)) == 2, 60)  # noqa: B023
         await stage.lose(site)
         await eventually(lambda: stage.table(site).history.open_loss())  # noqa: B023
         await resume(stage, site)
@@ -63,6 +65,30 @@ async def test_a_deleted_dataset_s_erasures_are_told_to_sites_that_have_lost_the
     await eventually(lambda: stage.table("b").history.open_loss())
     with pytest.raises(Conflict, match="erasure request"):
         await resume(stage, "b")
+
+
+@on_stage()
+async def test_a_wiped_site_is_no_witness_until_it_has_been_told_again(stage, monkeypatch):
+    await eventually(lambda: witnesses(stage, "c") == {"a", "b"}, 60)
+    await stage.stop("b")
+    await stage.rows["c"].erase("d", ["first"])
+    await eventually(lambda: remembered(stage, "a", of="c"), 60)
+    tell = ErasureMemory._tell
+
+    async def not_from_c(memory, *arguments):
+        await (asyncio.Event().wait() if memory._site.name == "c" else tell(memory, *arguments))
+
+    with monkeypatch.context() as patch:
+        patch.setattr(ErasureMemory, "_tell", not_from_c)
+        await stage.stop("c")  # which ends a telling that is being retried
+        await asyncio.gather(*map(stage.start, "bc"))
+        await wipe(stage, "a")
+        await resume(stage, "a")
+        await stage.stop("c")
+    await wipe(stage, "c")
+    assert not any(remembered(stage, at, of="c") for at in "ab")
+    with pytest.raises(Conflict, match="site a was wiped before it could say which erasures c"):
+        await resume(stage, "c")
 
 
 @on_stage()

@@ -25,6 +25,13 @@ def remembered(stage, at, of="b"):
     return [note for notes in heard.get(of, {}).values() for note in notes]
 
 
+def witnesses(stage, of):
+    """The sites that `of` has finished telling its erasures, also if it has none."""
+    memories = {site: stage.services(site).jobs.erasures for site in "abc"}
+    secret = memories[of]._secret_id()
+    return {at for at in memories if secret in memories[at]._table.state.told_under.get(of, ())}
+
+
 async def told(stage, count):
     await eventually(lambda: [len(remembered(stage, at)) for at in "ac"] == [count] * 2, 60)
 
