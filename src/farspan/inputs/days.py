@@ -22,8 +22,6 @@ FORMS = "2027-01-05, 2027-01-05T09:30:00+01:00, 20270105 or Unix's time"
 def days_of(column: pa.Array, where: Where) -> Days:
     """In UTC, which is also the zone of a time that names none."""
     check_present(column, "day", where)
-    if pa.types.is_dictionary(column.type):
-        column = column.dictionary_decode()
     if pa.types.is_timestamp(column.type) or pa.types.is_date(column.type):
         days: Days = column.to_numpy(zero_copy_only=False).astype("datetime64[D]")
         return days

@@ -3,6 +3,7 @@
 import sys
 import uuid
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from typing import Any
 
@@ -22,7 +23,7 @@ from farspan.inputs.entries import (
     convert,
     reject,
 )
-from farspan.inputs.files import File
+from farspan.inputs.files import File, one_line
 from farspan.inputs.folders import not_plain
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.partitions import Partition
@@ -133,19 +134,43 @@ def open_frame(frame: Any, options: ReadOptions, name: str = "the table") -> Sou
         frame = frame.to_frame(frame.name or "value")
     is_pandas = isinstance(frame, getattr(sys.modules.get("pandas"), "DataFrame", ()))
     try:
-        if is_pandas and frame.index.name is not None:  # even a range becomes a column
-            table = pa.Table.from_pandas(frame, preserve_index=True)
-        else:
-            table = pa.table(frame)
+        table, unreadable = _from_pandas(frame) if is_pandas else (pa.table(frame), {})
     except TypeError as error:
         raise BadInput(
             f"{name} cannot be read: {error}. It needs plain columns for the user, the item and "
             "the value. With a sparse column for each item, pass frame.sparse.to_coo()"
         ) from None
-    source = open_batches(
-        name, table.schema, lambda _: ((b, 1.0) for b in table.to_batches()), options, {}
-    )
+
+    def batches(columns: list[str]) -> Iterator[tuple[pa.RecordBatch, float]]:
+        for at, cause in unreadable.items():
+            if (label := table.schema.names[at]) in columns:
+                raise BadInput(
+                    f"{name}: the column {label!r} cannot be read: {cause}; give it one type"
+                )
+        return ((batch, 1.0) for batch in table.to_batches())
+
+    source = open_batches(name, table.schema, batches, options, {})
     return replace(source, maybe_spent=not (len(table) or hasattr(frame, "__len__")))
+
+
+def _from_pandas(frame: Any) -> tuple[pa.Table, dict[int, str]]:
+    """A table with gaps for the columns whose objects have no one type, and why, by position."""
+
+    def table(frame: Any) -> pa.Table:
+        if frame.index.name is None:
+            return pa.table(frame)
+        return pa.Table.from_pandas(frame, preserve_index=True)  # even a range becomes a column
+
+    with suppress(pa.ArrowException, OverflowError):
+        return table(frame), {}
+    frame, causes = frame.copy(deep=False), {}
+    for at in (at for at, kind in enumerate(frame.dtypes) if kind.kind == "O"):
+        try:
+            pa.array(frame.iloc[:, at], from_pandas=True)
+        except (pa.ArrowException, OverflowError) as error:
+            causes[at] = one_line(error)
+            frame.isetitem(at, None)
+    return table(frame), causes
 
 
 def open_batches(
@@ -204,7 +229,7 @@ def open_batches(
         for spelling, ids in zip(spellings, (entries.keys, entries.items), strict=False):
             if pa.types.is_large_string(ids.type):
                 spelling.check(ids, entries.where)
-        days = choice.days(lambda at: table[names[at]].combine_chunks(), len(table), where)
+        days = choice.days(lambda at: _decoded(table[names[at]]), len(table), where)
         return replace(entries, days=days)
 
     def read() -> Iterator[Entries]:
@@ -227,6 +252,17 @@ def _check_type(name: str, field: pa.Field) -> None:
             f"{name}: the column {field.name!r} holds lists or vectors, not text or numbers; "
             "explode it into one line for each user, item and value"
         )
+
+
+def _decoded(column: pa.ChunkedArray) -> pa.Array:
+    """Categories as their values. Arrow can neither take nor merge the views that polars writes."""
+    if not pa.types.is_dictionary(column.type):
+        return column.combine_chunks()
+    kind = column.type.value_type
+    kind = pa.large_string() if pa.types.is_string_view(kind) else kind
+    return pa.concat_arrays(
+        [each.dictionary.cast(kind).take(each.indices) for each in column.chunks]
+    )
 
 
 def _plain(column: pa.Array, place: str) -> pa.Array:
