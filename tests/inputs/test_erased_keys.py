@@ -144,10 +144,10 @@ def test_a_corrected_erasure_does_not_load_the_users_that_it_lists(site):
 
 
 def test_a_dataset_that_fails_keeps_no_other_from_its_erasure(site, monkeypatch):
-    def erase_but_in_c(client, dataset, *arguments):
+    def erase_but_in_c(client, dataset, *arguments, **options):
         if dataset == "c":
             raise Unavailable("its owner is away")
-        return erase(client, dataset, *arguments)
+        return erase(client, dataset, *arguments, **options)
 
     site.client.create_dataset("c", 1), site.declare()
     site.load([ANN, BO])

@@ -57,10 +57,10 @@ def erase(
     if all_datasets:
         _check_no_dataset(client, words)
         keys = _keys(words, keys_file)
-        receipts = client.erase_from_all(keys, within_s, batch_id)
+        receipts = client.erase_from_all(keys, within_s, batch_id, verbatim_ids=True)
     elif words:
         keys = _keys(words[1:], keys_file)
-        receipts = {words[0]: client.erase(words[0], keys, within_s, batch_id)}
+        receipts = {words[0]: client.erase(words[0], keys, within_s, batch_id, verbatim_ids=True)}
     else:
         raise BadInput("name a dataset, or pass --all-datasets")
     for name in receipts if batch_id else ():
@@ -183,15 +183,13 @@ def _keys(named: list[str], path: Path | None) -> list[str]:
 
 
 def _check_undamaged(keys: list[str]) -> None:
-    import pyarrow as pa
-
-    from farspan.inputs.spelling import first_damage
+    from farspan.inputs.spelling import doubt_about_keys
     from farspan.rows.texts import Texts
 
-    Texts.of(keys).check("row key")
-    if damage := first_damage(pa.array(keys, pa.large_string())):
+    (texts := Texts.of(keys)).check("row key")
+    if doubt := doubt_about_keys(texts):
         raise BadInput(
-            f"the key {damage[1]}; correct it, or if it was loaded just so, "
+            f"{doubt}; correct it, or if it was loaded just so, "
             "give the keys as a .json list with --keys-file"
         )
 

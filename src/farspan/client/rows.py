@@ -270,15 +270,28 @@ class RowsClient:
         keys: TextsLike,
         within_s: float = ERASE_WITHIN_S,
         batch_id: str | None = None,
+        *,
+        verbatim_ids: bool = False,
     ) -> Receipt:
         """Remove rows from every later cut now, and from every disk within the given time.
 
         The keys stay out of all loads until `readmit`. The receipt says how many were `found`.
+        Keys are erased exactly as they are written. If one looks damaged and not all were found,
+        this then raises `BadInput`, unless you pass `verbatim_ids`.
         """
-        return self.put(dataset, batch_id or random_id("erase"), Batch.erasing(keys), within_s)
+        batch = Batch.erasing(keys)
+        receipt = self.put(dataset, batch_id or random_id("erase"), batch, within_s)
+        if not verbatim_ids:
+            _check_none_missed(batch.keys, [receipt])
+        return receipt
 
     def erase_from_all(
-        self, keys: TextsLike, within_s: float = ERASE_WITHIN_S, batch_id: str | None = None
+        self,
+        keys: TextsLike,
+        within_s: float = ERASE_WITHIN_S,
+        batch_id: str | None = None,
+        *,
+        verbatim_ids: bool = False,
     ) -> dict[str, Receipt]:
         """Erase the keys from every dataset at this site. One that fails stops no other."""
         texts, batch_id = Texts.of(keys), batch_id or random_id("erase")
@@ -291,7 +304,9 @@ class RowsClient:
             raise NotFound(f"site {self.site} has no dataset, so nothing was erased")
         for dataset in datasets:
             try:
-                receipts[dataset.name] = self.erase(dataset.name, texts, within_s, batch_id)
+                receipts[dataset.name] = self.erase(
+                    dataset.name, texts, within_s, batch_id, verbatim_ids=True
+                )
             except FarspanError as error:
                 errors[dataset.name] = error
         if errors:
@@ -299,6 +314,8 @@ class RowsClient:
                 f"erasure {batch_id} is saved in {len(receipts)} datasets, but not in "
                 + "; nor in ".join(f"{name}: {error}" for name, error in errors.items())
             )
+        if not verbatim_ids:
+            _check_none_missed(texts, [*receipts.values()])
         return receipts
 
     def readmit(
@@ -421,6 +438,19 @@ def as_day(day: date | str | None, what: str) -> date | None:
         return None if day is None else msgspec.convert(str(day), date)
     except msgspec.ValidationError:
         raise BadInput(f"{what} is {day!r}; it must be a date, as in 2027-01-31") from None
+
+
+def _check_none_missed(keys: Texts, receipts: Sequence[Receipt]) -> None:
+    """Any text can be a key, so the erasure stands. Only a row proves that an odd key was meant."""
+    if any(receipt.found == receipt.rows for receipt in receipts):
+        return
+    from farspan.inputs.spelling import doubt_about_keys
+
+    if doubt := doubt_about_keys(keys):
+        raise BadInput(
+            f"erasure {receipts[0].batch_id} is saved, but it may have missed a user: {doubt}; "
+            "erase the corrected keys under a new id, or if they are right, pass verbatim_ids=True"
+        )
 
 
 @contextmanager

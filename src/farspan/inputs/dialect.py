@@ -54,6 +54,7 @@ def sniff(head: LineBlock, options: ReadOptions) -> Dialect:
     has_header = True if start is not None else options.header
     if isinstance(options, UsersOnly) and {len(fields) for _, fields in sample} == {1}:
         start = 0
+        _check_one_name(head, sample[0][0], delimiter)
     if start is None:
         texts = head.text.split("\n")
         start = next(
@@ -102,7 +103,8 @@ def _find_delimiter(head: LineBlock, options: ReadOptions) -> str:
         return 2 * sum(map(holds, records)) >= max(1, len(records))
 
     def has_header(sample: Sample) -> bool:
-        return _named_header(sample, options) is not None
+        at = _named_header(sample, options)
+        return at is not None and len(sample[at][1]) > 1
 
     def has_values(sample: Sample) -> bool:
         return most(sample, lambda fields: any(map(is_number, fields[2:])))
@@ -115,7 +117,7 @@ def _find_delimiter(head: LineBlock, options: ReadOptions) -> str:
         passing = ([each for each in delimiters if test(samples[each])] for test in tests)
         return next(filter(None, passing), [])
 
-    if isinstance(options, UsersOnly) and _is_one_column(head.text):
+    if isinstance(options, UsersOnly) and _is_one_column(head):
         return ","  # a list of users
     found = those(DELIMITERS, has_header)
     if not found and len(found := those(DELIMITERS, has_values)) == 1 and found != ["\t"]:
@@ -138,11 +140,29 @@ def _find_delimiter(head: LineBlock, options: ReadOptions) -> str:
     return found[0]
 
 
-def _is_one_column(text: str) -> bool:
+def _is_one_column(head: LineBlock) -> bool:
     """Whether nothing could split a line. A header such as `User ID` is one name."""
-    first, *rest = (line.strip(" ") for line in text.split("\n"))
-    lines = "\n".join([first.replace(" ", "") if role_of(first) == "user" else first, *rest])
-    return not any(each in lines for each in (*DELIMITERS, *ONLY_BY_OPTION))
+    lines = [line.strip(" ") for line in head.text.split("\n")]
+    is_named = role_of(lines[0]) == "user" and not any(each in lines[0] for each in DELIMITERS)
+    for at, line in list(enumerate(lines))[is_named:]:
+        if any(each in line for each in (*DELIMITERS, *ONLY_BY_OPTION)):
+            unused = [each for each in DELIMITERS if each not in head.text]
+            if not (is_named and unused):
+                return False
+            raise BadInput(
+                f"{head.place(at)}: {line!r:.80} may be several fields, under a header of one; "
+                "leave only the key on each line, or if it is one key, pass --delimiter "
+                + name_delimiter(unused[0])
+            )
+    return True
+
+
+def _check_one_name(head: LineBlock, line: int, delimiter: str) -> None:
+    """Names are matched by their letters, so all of `,user_id` would pass for one."""
+    text = head.text.split("\n")[line]
+    if role_of(text) == "user":
+        for other in (each for each in DELIMITERS if each != delimiter and each in text):
+            raise _no_delimiter(head, f"{name_delimiter(delimiter)} does not split it", other)
 
 
 def _splits_too(head: LineBlock, rival: str, delimiter: str) -> bool:

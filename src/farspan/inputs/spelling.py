@@ -11,12 +11,14 @@ import pyarrow.compute as pc
 from farspan.errors import BadInput
 from farspan.inputs.entries import Where
 from farspan.inputs.ids import as_texts
-from farspan.inputs.options import ReadOptions
+from farspan.inputs.options import ReadOptions, UsersOnly
+from farspan.rows.texts import Texts
 
 MISSING = "is missing"
 REWRITTEN = "is a number as a spreadsheet or float prints it, and would not match the plain one"
 RETYPED = "has digits other than 0 to 9, such as wide ones, and would not match the plain one"
 PADDED = "is padded with spaces, and would not match the same id in a CSV file or an erasure"
+STRAY = "has a space or a line break around it, and would not match the plain one"
 INVISIBLE = "has a null, no-break or zero-width character, and would not match one that looks alike"
 DECOMPOSED = "is not in Unicode's composed form (NFC), and would not match one that looks alike"
 WRAPPED = "is wrapped as Python prints a value or a spreadsheet a formula, unlike the plain one"
@@ -52,8 +54,9 @@ logger = logging.getLogger(__name__)
 class Spelling:
     """Checks one column of one file, block by block."""
 
-    def __init__(self, role: str) -> None:
+    def __init__(self, role: str, erasing: bool = False) -> None:
         self._role = role
+        self._erasing = erasing
         self._warned = False
 
     def check(self, ids: pa.Array, where: Where) -> None:
@@ -65,8 +68,9 @@ class Spelling:
                 f"{where(len(ids) - 1)}: the user {last!r} looks like a spreadsheet's total; "
                 "remove that line, or take ids as they are written with --verbatim-ids"
             )
-        if damage := first_damage(ids, self._role) or (self._role == "user" and _padding(ids)):
-            first, what = damage
+        damage = first_doubtful_key(ids) if self._erasing else first_damage(ids, self._role)
+        if found := damage or (self._role == "user" and _padding(ids)):
+            first, what = found
             raise BadInput(
                 f"{where(first)}: the {self._role} {what}; correct the export, or take ids as they "
                 "are written with --verbatim-ids"
@@ -84,7 +88,21 @@ class Spelling:
 
 def spellings_for(options: ReadOptions) -> list[Spelling]:
     """For one file's users and items."""
-    return [] if options.verbatim_ids else [Spelling("user"), Spelling("item")]
+    users = Spelling("user", erasing=isinstance(options, UsersOnly))
+    return [] if options.verbatim_ids else [users, Spelling("item")]
+
+
+def first_doubtful_key(keys: pa.Array) -> tuple[int, str] | None:
+    """As `first_damage`, for keys to erase. A stray character leaves the right user behind."""
+    first = pc.index(pc.not_equal(pc.utf8_trim_whitespace(keys), keys), True).as_py()
+    stray = None if first < 0 else (first, f"{keys[first].as_py()!a:.80} {STRAY}")
+    return first_damage(keys) or stray
+
+
+def doubt_about_keys(keys: Texts) -> str | None:
+    """What is wrong with the first of them that may stand for another."""
+    doubt = first_doubtful_key(pa.array(list(keys), pa.large_string()))
+    return f"the key {doubt[1]}" if doubt else None
 
 
 def first_damage(ids: pa.Array, role: str = "user") -> tuple[int, str] | None:
