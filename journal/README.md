@@ -259,6 +259,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A cut Delta commit, an erasure by order, and wide digits](bug-cut-commits-and-wide-digits.md)
 - [A missing part dropped its users, and padded ids escaped an erasure](bug-missing-parts-and-padded-ids.md)
 - [Padded items became other items](bug-padded-items.md)
+- [An erasure with a stray character missed its user](bug-stray-characters-in-erasures.md)
+- [Frames were refused for an unused column, and for days as categories](bug-mixed-and-categorical-columns.md)
 - [Huge scores miss their 1e-4 of a deviation](bug-digits-of-huge-scores.md)
 - [Random bots ranked first, but stayed under the bar](bug-random-bots-under-the-bar.md)
 
