@@ -16,7 +16,7 @@ from tests.backup.staged import backups, resume, wipe
 from tests.backup.test_joining import add_c, found_without_c, kept
 from tests.backup.test_recovery import lose_all
 from tests.jobs.stage import on_stage
-from tests.jobs.test_lost_erasures import remembered, witnesses
+from tests.jobs.test_lost_erasures import remembered, witnessed
 from tests.jobs.test_pasts import clean_up, commit_and_close, declare, run
 from tests.support.site import eventually
 
@@ -57,7 +57,7 @@ async def test_a_deleted_dataset_s_erasures_are_told_to_sites_that_have_lost_the
     await delete_everywhere(stage)
     for site in order:
         await eventually(lambda: all(remembered(stage, at) for at in "ac"), 60)
-        await eventually(lambda: len(witnesses(stage, site)) == 2, 60)  # noqa: B023
+        await witnessed(stage, site)
         await stage.lose(site)
         await eventually(lambda: stage.table(site).history.open_loss())  # noqa: B023
         await resume(stage, site)
@@ -69,7 +69,7 @@ async def test_a_deleted_dataset_s_erasures_are_told_to_sites_that_have_lost_the
 
 @on_stage()
 async def test_a_wiped_site_is_no_witness_until_it_has_been_told_again(stage, monkeypatch):
-    await eventually(lambda: witnesses(stage, "c") == {"a", "b"}, 60)
+    await witnessed(stage, "c")
     await stage.stop("b")
     await stage.rows["c"].erase("d", ["first"])
     await eventually(lambda: remembered(stage, "a", of="c"), 60)
@@ -197,6 +197,7 @@ async def test_the_latest_version_of_an_old_backup_gets_a_second_copy(stage, sto
 
     monkeypatch.setattr(CatchingUp, "_fetch_spare", skipped_at_first)
     for site in "ab":
+        await witnessed(stage, site)
         await wipe(stage, site)
         await resume(stage, site)
     await wipe(stage, "c")

@@ -18,7 +18,7 @@ from farspan.specs import ModelSpec
 from tests.backup.staged import backups, resume, wipe
 from tests.backup.test_recovery import hold_copies, lose_all
 from tests.jobs.stage import COLUMNS, SITES, on_stage
-from tests.jobs.test_lost_erasures import remembered
+from tests.jobs.test_lost_erasures import remembered, witnessed
 from tests.jobs.test_pasts import ADD_C, commit_and_close, configure, declare, run
 from tests.jobs.test_site_changes import retire
 from tests.support.site import eventually
@@ -196,6 +196,7 @@ async def test_no_site_retires_before_it_has_said_which_versions_it_has(stage, m
 @on_stage()
 async def test_a_restored_site_takes_new_declarations_only_from_a_member(stage, retired):
     await commit_and_close(stage, "j")
+    await witnessed(stage, "b")
     await stage.back_up("b")
     await stage.stop("a")
     if retired:

@@ -25,11 +25,14 @@ def remembered(stage, at, of="b"):
     return [note for notes in heard.get(of, {}).values() for note in notes]
 
 
-def witnesses(stage, of):
-    """The sites that `of` has finished telling its erasures, also if it has none."""
-    memories = {site: stage.services(site).jobs.erasures for site in "abc"}
-    secret = memories[of]._secret_id()
-    return {at for at in memories if secret in memories[at]._table.state.told_under.get(of, ())}
+async def witnessed(stage, site):
+    """Waits until the site has finished telling both others its erasures, also if it has none."""
+
+    def told_at(other):
+        ids = stage.services(other).jobs.erasures._table.state.told_under.get(site, ())
+        return stage.services(site).jobs.erasures._secret_id() in ids
+
+    await eventually(lambda: all(told_at(other) for other in "abc" if other != site), 60)
 
 
 async def told(stage, count):
