@@ -2,27 +2,22 @@
 
 **Found by** an independent, model-run reading of the code, and then shown on real nodes.
 
-**How it showed.** One of three private sites restarted during a job with another policy, and without its copies of the job's messages. As `masked`, the job was still waiting 40 s later. As `open`, it was refused for a "malformed" message, with advice to check the releases.
+**How it showed.** One of three sites restarted during a job with another policy, and without its copies of the job's messages. These model-run cases each ran on real nodes.
 
-**Cause.** The policy under which a job began was noted only among its messages. Those have two copies, and count as replaceable.
+| change | when | outcome |
+| --- | --- | --- |
+| `private` to `masked` | After some payments | The job was still waiting 40 s later. |
+| `private` to `open` | Before or after the first payment | Refused for a "malformed" message, with advice to check the releases |
+| `private` to `masked` | Just before the first payment | The same refusal, but only after many paid releases |
+| `masked` to `private` | The same, with any cost accepted | The job committed, and clients could not read its version, whose manifest had nulls for numbers. |
 
-**Fix.** Each payment in the site log already has a digest that covers the policy. An attempt is now refused if its job has paid under another one. Nothing new is stored, and it costs two more digests for each attempt.
+**Cause.** The policy under which a job began was noted only among its messages. Those have two copies, and count as replaceable. A site's key for masks follows its policy, and the other sites kept the old key, so the masks no longer cancelled.
 
-**Test.** `test_a_site_that_has_lost_a_job_s_messages_still_knows_its_policy` in `tests/engine/test_policy.py`.
+**A first fix was incomplete.** It compared the policy with the digest in the job's payments. But a site sends its key before it pays.
+A payment of zero would have closed that gap, but the ledger would have taken it for a night, and for a job that can be repeated.
 
-## Still open: before the first payment
+**Fix.** Before a job's first attempt, the leader writes the policy into the job's account at the border, which is in the site log. The first policy stands, and a node with another one refuses the job. The check of the payments is gone.
 
-A site tells the others its policy in its `start` message, and pays only after that. In between, only the note guards the policy. These model-run cases each ran once, on real nodes of three sites, of which one restarted.
+**Cost.** Each job takes one more entry of each site's log. A lease and an account have a new optional field, which nodes of 0.9.0 ignore. A job that 0.9.0 began has only its note until it resumes. No archive in `tests/stored` sets the field.
 
-| change | when | messages | outcome |
-| --- | --- | --- | --- |
-| `open` to `private` | After the plan, before any message | Kept | Refused, for the right reason |
-| `private` to `open` or `masked` | The same | Kept | Commits |
-| None | Just before the first payment | Lost | Commits |
-| `private` to `open` | The same | Lost | Refused at the first release, for a "malformed" message |
-| `private` to `masked` | The same | Lost | The same refusal, but only at the tenth Gram matrix, so after many paid releases |
-
-No fix has been tried. The site cannot find its old policy in the pooled `starts`, since each site makes those by itself.
-A payment of zero before `start` would put the policy in the site log. But the ledger counts any new payment as a night, so that needs a change there too.
-
-`tests/known/test_changed_policy.py` shows it.
+**Tests.** The last three in `tests/engine/test_policy.py`.

@@ -75,3 +75,41 @@ def test_a_site_that_has_lost_a_job_s_messages_still_knows_its_policy(tmp_path, 
         else:
             with pytest.raises(Refused, match=r"site b.* another policy"):
                 run.wait(job)
+
+
+def test_a_site_that_loses_a_job_s_messages_before_it_pays_still_knows_its_policy(tmp_path):
+    with Federation(tmp_path, ["a", "b", "c"], wan=None, threads=1) as fed:
+        run = Run(fed, split(tastes(3000, 900)), 4)
+        for node in fed.nodes("b"):
+            fed.arm("b", node, {"exposure.before_pay": Trap("pause")})
+        job = run.submit()
+        until(lambda: any(fed.state("b", node).paused for node in fed.nodes("b")), 300)
+        change_policy(fed, "open")
+        fed.kill("b")
+        for node in fed.nodes("b"):
+            shutil.rmtree(fed.data_dir("b", node) / "messages", ignore_errors=True)
+        fed.start("b")
+        with pytest.raises(Refused, match=r"site b.* another policy"):
+            run.wait(job)
+
+
+def test_a_change_of_masks_before_the_first_payment_commits_no_garbage(tmp_path):
+    with Federation(tmp_path, ["a", "b", "c"], wan=None, threads=1, policy="masked") as fed:
+        run = Run(fed, split(tastes(3000, 900)), 4)
+        unpaid = {"exposure.before_pay": Trap("raise", times=None)}
+        for site in "abc":
+            for node in fed.nodes(site):
+                fed.arm(site, node, unpaid if site == "b" else {})
+
+        def has_all_keys(site):
+            return any("exposure.before_pay" in fed.arm(site, n).hits for n in fed.nodes(site))
+
+        job = run.submit(SolverSettings(max_privacy_cost=1))
+        until(lambda: all(map(has_all_keys, "abc")), 300)
+        change_policy(fed, "private")
+        fed.kill("b")
+        for node in fed.nodes("b"):
+            shutil.rmtree(fed.data_dir("b", node) / "messages", ignore_errors=True)
+        fed.start("b")
+        with pytest.raises(Refused, match=r"site b.* another policy"):
+            run.wait(job)

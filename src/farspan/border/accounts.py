@@ -33,6 +33,7 @@ class Account(Struct):
     submitted_us: int = 0  # tells the job from an earlier one of its id; 0 if unknown
     returned_bytes: int = 0  # of the allowance, to the job's home
     recalls: int = 0  # how often the home had asked for that
+    policy: bytes = b""  # under which this site sends the job's messages, as JSON, once it is fixed
 
     def is_of_another(self, submitted_us: int) -> bool:
         return bool(submitted_us) and self.submitted_us not in (0, submitted_us)
@@ -67,6 +68,7 @@ class Lease(Struct, frozen=True, kw_only=True, tag=True):
     reserve_bytes: int
     submitted_us: int = 0
     recalls: int = 0  # if that is news, all of the allowance that no lease holds is given back
+    policy: bytes = b""  # the first that is named stands
 
 
 class Settle(Struct, frozen=True, tag=True):
@@ -116,6 +118,7 @@ def apply(state: BorderState, command: Command, entry: Entry) -> int:
 def _grant(account: Account, lease: Lease, entry: Entry) -> int:
     account.used_us = entry.time_us
     account.submitted_us = lease.submitted_us or account.submitted_us
+    account.policy = account.policy or lease.policy
     if lease.submitter is not None:
         account.submitter = lease.submitter
         account.allowance_bytes = max(account.allowance_bytes, lease.allowance_bytes)

@@ -84,6 +84,12 @@ class Meter:
             self._changed.fire()
         return self._account().recalls, self._account().returned_bytes
 
+    async def pin_policy(self, policy: bytes) -> bytes:
+        """The job's policy at this site, which is the first that any of its gateways named."""
+        if not self._account().policy:
+            await self._table.propose(replace(self._request(self._granted_bytes), policy=policy))
+        return self._account().policy or policy
+
     def affords(self, size_bytes: int, purpose: Purpose) -> bool:
         return self._used_bytes() + size_bytes <= self._limit_bytes(purpose)
 

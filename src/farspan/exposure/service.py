@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from datetime import date, timedelta
 from functools import partial
-from typing import NamedTuple, get_args
+from typing import NamedTuple
 
 from aiohttp import web
 
@@ -19,7 +19,7 @@ from farspan.failpoints import failpoint
 from farspan.rows.expiry import day_of
 from farspan.rows.service import RowService
 from farspan.sitelog.host import Host
-from farspan.specs import Allowance, Cut, ModelSpec, Policy, SolverSettings
+from farspan.specs import Allowance, Cut, ModelSpec, SolverSettings
 from farspan.transport.http import caller, json_response, path_name
 
 Payer = Callable[[bytes, float, float], Awaitable[None]]
@@ -105,13 +105,6 @@ class Budget:
             )
         now = self._purpose(model, settings, start, cut)  # whose terms a renewal may have changed
         begun = [b.purpose for b in self._ledger(cut.dataset, cut).own.bills if b.job == job]
-        for policy in set(get_args(Policy)) - {self._host.config.policy}:
-            identity = self._purpose(model, settings, start, cut, policy).identity
-            if any(purpose.identity == identity for purpose in begun):
-                raise Refused(
-                    f"site {self._host.config.site} began the job under another policy, {policy}, "
-                    "so its masks would no longer cancel; submit a new job"
-                )
         bill = Bill(job, next((p for p in begun if p.identity == now.identity), now), allowance)
         return partial(self._pay, bill, cut, repeat, restart)
 
@@ -222,15 +215,10 @@ class Budget:
         return Ledger(self._table.state, dataset, window, day_of(time_us), time_us, *reach)
 
     def _purpose(
-        self,
-        model: ModelSpec,
-        settings: SolverSettings,
-        start: int | None,
-        cut: Cut,
-        policy: Policy | None = None,
+        self, model: ModelSpec, settings: SolverSettings, start: int | None, cut: Cut
     ) -> Purpose:
         ledger = self._ledger(model.dataset, cut)
-        site = policy or self._host.config.policy, self._host.log.arithmetic()
+        site = self._host.config.policy, self._host.log.arithmetic()
         terms = self._limits, ledger.renewal, ledger.own.shared
         return Purpose.of(model, settings, start, (self._rows_in(cut), site), terms)
 

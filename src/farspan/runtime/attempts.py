@@ -84,7 +84,9 @@ class Attempts:
 
     async def _attempt(self, timeline: Timeline) -> Result:
         config = self._host.config
-        policy = await self._pinned("policy", msgspec.json.encode(config.policy))
+        # A note can be lost with the messages, but a job that 0.9.0 began has nothing else.
+        noted = await self._pinned("policy", msgspec.json.encode(config.policy))
+        policy = await self._exchange.meter.pin_policy(noted)
         first_leader = (await self._pinned("leader", config.node.encode())).decode()
         await timeline.recall()
         self._likely_shards = self._likely_shards or await self._guess_shards()
