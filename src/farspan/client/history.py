@@ -117,7 +117,10 @@ def _save(
     def lines_of(day: date | None) -> Staged:
         """Sorted anew each time, so that only one day is in memory."""
         batches = days.get(day, []) if day else []
-        source = Source(f"the lines of {day}", "table", partial(_entries, day, batches))
+        read = partial(_entries, day, batches)
+        source = Source(
+            f"the lines of {day}", "table", read, verbatim=True
+        )  # `_split` checked them
         return Staged([source], columns, run.op, key_prefix)
 
     declared_days, skipped, width = [], dict[date | None, Skipped](), 0

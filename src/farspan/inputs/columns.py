@@ -25,8 +25,8 @@ LISTED = (
     "pass --verbatim-ids"
 )
 PADDED = (
-    "the item {!r:.80} differs from one of the dataset's only in the spaces around it; pad or trim "
-    "all exports alike, or if they are two items, pass --verbatim-ids"
+    "the item {!r:.80} differs from one of the dataset's or the load's only in the spaces around "
+    "it; pad or trim all exports alike, or if they are two items, pass --verbatim-ids"
 )
 HASHED_COLUMNS = 2**19  # up to which a table of their hashes stays in the cache
 
@@ -100,19 +100,21 @@ class Columns:
         check_ids(texts, positions, "item", entries.where)
         names = Names.of(items)
         columns = self._known.find(names)
+
+        def reject_twins(trimmed: Names) -> None:
+            if (twins := unknown & (trimmed.find(_trimmed(names)) >= 0)).any():
+                reject(
+                    twins[positions], entries.where, lambda i: PADDED.format(texts[positions[i]])
+                )
+
         if (unknown := columns < 0).any():
             if self.count and source.heading and source.heading.by_order and unknown.mean() > 0.5:
                 self._check_not_swapped(entries)
-            if self.unknown_items != "skip" and not source.verbatim:
+            if checked := self.unknown_items != "skip" and not source.verbatim:
                 for listed in lists_among(items, self._known, _may_be_rows(source, entries)):
                     first = int(np.argmax(positions == pc.index(items, listed).as_py()))
                     raise BadInput(f"{entries.where(first)}: the item {listed!r:.80} {LISTED}")
-                if (padded := unknown & (self._known_trimmed.find(_trimmed(names)) >= 0)).any():
-                    reject(
-                        padded[positions],
-                        entries.where,
-                        lambda i: PADDED.format(texts[positions[i]]),
-                    )
+                reject_twins(self._known_trimmed)
             if self.unknown_items == "refuse":
                 cause = "the item {!r} is not in the dataset's catalogue" + HINT
                 reject(
@@ -120,6 +122,9 @@ class Columns:
                 )
             new = names if unknown.all() else Names.of(items.filter(unknown))
             columns[unknown] = self.count + self._number(new)
+            if checked and source.partly_trimmed:  # else the exports themselves have both spellings
+                counts = pc.ascii_trim(self.new.texts, " ").value_counts()
+                reject_twins(Names.of(counts.field(0).filter(pc.greater(counts.field(1), 1))))
         hashes = np.empty_like(names.hashes)
         hashes[names.order] = scramble(names.hashes)
         return columns.take(positions), hashes.take(positions)
