@@ -259,6 +259,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A cut Delta commit, an erasure by order, and wide digits](bug-cut-commits-and-wide-digits.md)
 - [A missing part dropped its users, and padded ids escaped an erasure](bug-missing-parts-and-padded-ids.md)
 - [Padded items became other items](bug-padded-items.md)
+- [The check of padded items ignored an option, and missed twins in one load](bug-padded-items-in-one-load.md)
 - [An erasure with a stray character missed its user](bug-stray-characters-in-erasures.md)
 - [Frames were refused for an unused column, and for days as categories](bug-mixed-and-categorical-columns.md)
 - [Huge scores miss their 1e-4 of a deviation](bug-digits-of-huge-scores.md)
