@@ -2,14 +2,18 @@
 
 import asyncio
 import shutil
+from contextlib import suppress
 
 import pytest
 
 from farspan.errors import NotReady, Refused
 from farspan.jobs import history_sync
 from farspan.jobs.api import Resume, SiteChange
+from farspan.jobs.commands import Decide
+from farspan.jobs.decider import Decider
 from farspan.jobs.history_sync import HistorySync
 from tests.jobs.stage import SITES, on_stage
+from tests.jobs.test_choices import readers_get
 from tests.jobs.test_pasts import commit_and_close
 from tests.support.site import eventually
 
@@ -52,6 +56,51 @@ async def test_a_restored_site_that_is_cut_off_serves_no_older_version_as_the_la
     await stage.start("b")
     assert (await stage.versions["c"].open("m", wait_s=60)).manifest.version == 2
     assert len(stage.table("c").history.losses) == 1
+
+
+async def restore_b_and_let_only_c_answer(stage):
+    await stage.stop("a")
+    await stage.lose("b")
+    await stage.start("c")
+    await eventually(lambda: list(stage.table("b").unasked) == ["a"], 60)
+    with suppress(NotReady):
+        assert (await stage.versions["b"].open("m")).manifest.version == 2
+    assert (await stage.versions["b"].open("m", 1)).manifest.version == 1
+    await stage.start("a")
+    assert (await stage.versions["b"].open("m", wait_s=60)).manifest.version == 2
+
+
+@on_stage(keep_versions=10)
+async def test_a_site_that_is_behind_takes_no_restored_site_s_latest_back(stage):
+    for job in "12":
+        await stage.commit(job)
+    await stage.versions["b"].roll_back("m")
+    await readers_get(stage, 1)
+    await stage.back_up("b")
+    await stage.stop("c")
+    await stage.versions["b"].roll_back("m", 2)
+    await eventually(lambda: stage.services("a").versions.latest("m") == 2, 60)
+    await restore_b_and_let_only_c_answer(stage)
+
+
+@on_stage(keep_versions=10)
+async def test_a_site_that_missed_a_commit_takes_no_restored_site_s_latest_back(stage, monkeypatch):
+    def commit_once_c_has_stopped(self, *arguments):
+        if isinstance(command := next_command(self, *arguments), Decide):
+            prepared.set()
+            return None if stopping else command
+        return command
+
+    await commit_and_close(stage, "1")
+    await stage.back_up("b")
+    next_command, prepared, stopping = Decider._next_command, asyncio.Event(), True
+    monkeypatch.setattr(Decider, "_next_command", commit_once_c_has_stopped)
+    await stage.submit("2")
+    await prepared.wait()
+    await stage.stop("c")
+    stopping = False
+    await eventually(lambda: [stage.services(site).versions.latest("m") for site in "ab"] == [2, 2])
+    await restore_b_and_let_only_c_answer(stage)
 
 
 @on_stage()

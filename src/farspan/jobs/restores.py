@@ -204,6 +204,8 @@ class Restores:
         if (restoring := site.host.log.restoring.state).attempt == REPLACED:
             raise NotReady(restoring.refusal)
         unsure = set(site.peers) <= {*state.unasked, *state.recovery.recovering}
+        # Every site sees a version's number before it commits, but may miss all that follows.
+        unsure |= bool(state.unasked) and self._may_have_later(model)
         unheard = unsure and (state.unasked or site.is_empty()) and state.history.open_loss()
         if unheard or (state.history.losses and site.lacking(model)):
             raise NotReady(
@@ -218,6 +220,9 @@ class Restores:
                     f"{site.name} has yet to hear from the others that it was not retired; "
                     "versions can still be opened by number"
                 )
+
+    def _may_have_later(self, model: str) -> bool:
+        return self._site.state.highest_number(model) > (self._site.versions.latest(model) or 0)
 
 
 def _is_at(file: BinaryIO, path: Path) -> bool:
