@@ -20,7 +20,7 @@ Both are longer than the gap between tries while rows keep arriving, so only the
 
 **Cost.** One call to the site's own leader for each such request. The first after a quiet time takes a round trip to the nearest site more, or 3.5 s at a site that is cut off.
 
-**What stays open.** Old machines that [reach no site](limits-of-recovery.md), or have failed to in the last 15 s, still acknowledge loads.
+**What stays open.** Old machines that [reach no site](limits-of-recovery.md), or have failed to in the last 15 s, still acknowledge loads. So do those that [hear from a site that has missed the restore](bug-old-machines-asked-the-wrong-site.md).
 Until their first change, they also confirm the repeat of a load that they took before the disaster.
 
 **Test.** The second in `tests/backup/test_replaced.py`. On real nodes that were paused during the restore, 0.9.0 acknowledged the batch, and this release refuses it.

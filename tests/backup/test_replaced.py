@@ -15,6 +15,7 @@ from farspan.client.versions import VersionsClient
 from farspan.errors import NotReady, Unavailable
 from farspan.jobs import history_sync
 from farspan.jobs.history_sync import HistorySync
+from farspan.jobs.site import SiteServices
 from farspan.rows.batch import Batch
 from tests.backup.staged import backups, resume, wipe
 from tests.jobs.conftest import by_snapshot  # noqa: F401
@@ -106,3 +107,43 @@ async def test_old_machines_acknowledge_no_load_that_outruns_their_first_exchang
         for _ in range(2):  # the second finds the first one's receipt
             with pytest.raises(Unavailable, match="on other machines"):
                 await asyncio.to_thread(load, client)
+
+
+@on_stage()
+async def test_old_machines_acknowledge_no_load_while_their_leader_falls(
+    stage,
+    store,
+    monkeypatch,
+    by_snapshot,  # noqa: F811
+):
+    async def tell_after_the_fall(self, *arguments):
+        if self._site.host in old.hosts.values():
+            await fallen.wait()
+        await tell(self, *arguments)
+
+    async def fall_once(self, method, *arguments):
+        if method is history_sync.IS_REPLACED and not fallen.is_set():
+            fallen.set()
+            raise Unavailable("node n0 no longer leads site b")
+        return await ask_leader(self, method, *arguments)
+
+    await backups(stage, "b").back_up(store)
+    tell, ask_leader, fallen = HistorySync._tell, SiteServices.ask_leader, asyncio.Event()
+    async with old_machines(stage) as old:
+        await wipe(stage, "b")
+        await backups(stage, "b").restore(store)
+        await resume(stage, "b")
+        monkeypatch.setattr(HistorySync, "_tell", tell_after_the_fall)
+        monkeypatch.setattr(SiteServices, "ask_leader", fall_once)
+        monkeypatch.setattr(history_sync, "REACH_TIMEOUT_S", 10)  # for a busy machine
+        monkeypatch.setattr(history_sync, "SILENCE_LASTS_S", 0)
+        await old.restart(*old.nodes)
+        with pytest.raises(Unavailable, match="on other machines"):
+            await asyncio.to_thread(put, Client(old.connect(retry_s=3)))
+
+
+@on_stage()
+async def test_a_site_loads_while_its_leader_has_yet_to_be_upgraded(stage):
+    for host in stage.cluster["b"].hosts.values():
+        del host.rpc._handlers[history_sync.IS_REPLACED.name]
+    assert (await stage.put("b", "tonight")).rows == 1

@@ -60,6 +60,29 @@ async def test_old_machines_that_reach_no_site_acknowledge_no_load(stage, store,
     assert (await stage.commit("j")).solution.rows == acknowledged
 
 
+@known("a site that has not met the new machines takes the old ones for the site")
+@on_stage()
+async def test_old_machines_that_reach_a_site_that_missed_the_restore_acknowledge_no_load(
+    stage,
+    store,  # noqa: F811
+    by_snapshot,  # noqa: F811
+):
+    await backups(stage, "b").back_up(store)
+    async with old_machines(stage) as old:
+        await stage.stop("c")
+        await stage.lose("b")
+        await eventually(lambda: stage.table("b").history.losses)
+        await backups(stage, "b").restore(store)
+        await asyncio.gather(*map(stage.stop, "ab"))
+        await stage.start("c")
+        await old.restart(*old.nodes)
+        acknowledged = False
+        with suppress(NotReady, Unavailable):
+            await asyncio.to_thread(put, Client(old.connect()))
+            acknowledged = True
+    assert not acknowledged
+
+
 @known("the absent site may yet refuse, and every row must then be there")
 @on_stage()
 async def test_a_deletion_that_waits_for_a_site_frees_the_disks(stage):

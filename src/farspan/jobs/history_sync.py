@@ -79,9 +79,13 @@ class HistorySync:
         await together(map(persist, self._site.peers))
 
     async def _check_not_replaced(self) -> None:
-        site, replaced = self._site, False
-        with contextlib.suppress(FarspanError):  # the change is saved, whatever the leader does now
-            replaced = await site.ask_leader(IS_REPLACED, None)
+        """If the leader falls meanwhile, the client's retry asks the next one."""
+        try:
+            replaced = await self._site.ask_leader(IS_REPLACED, None)
+        except Unavailable as error:
+            if not str(error).endswith(f"does not serve {IS_REPLACED.name}"):
+                raise
+            return  # the leader runs release 0.9.0 or earlier, and has yet to be restarted
         if replaced:
             raise Unavailable(Restoring(REPLACED).refusal)
 
