@@ -434,6 +434,9 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A restore forgot an erasure of the site's last second](bug-an-erasure-in-the-last-second.md)
 - [Replaced machines came back, and stopped every job](bug-old-machines-came-back.md)
 - [Replaced machines acknowledged a load before they had asked anybody](bug-old-machines-took-a-load.md)
+- [Replaced machines acknowledged a load when their leader died](bug-old-machines-lost-their-leader.md)
+- [Replaced machines believe a site that has missed the restore](bug-old-machines-asked-the-wrong-site.md)
+- [A site that was behind took a restored site's "latest" back](bug-a-lagging-site-took-latest-back.md)
 - [Two long ids that began alike hid a lost erasure](bug-long-ids-hid-an-erasure.md)
 - [An erasure from all datasets missed one that a restore had lost](bug-erasure-from-all-missed-a-dataset.md)
 - [One backup by clocks that were behind had all earlier ones pruned](bug-slow-clocks-pruned-backups.md)
