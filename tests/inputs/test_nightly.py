@@ -446,3 +446,71 @@ def test_a_late_addition_does_not_follow_the_full_night_that_has_it(site, gate, 
         night(6, 3, op="add")
     night(6, op="add", any_day=True)
     site.check([("ann", "a", 23)])
+
+
+def run_nights(site, folder, names):
+    """A name ends with + if it adds, ! if it is full, and ? without files. ~ means any day."""
+    for word in names.split():
+        name, op, full = word.strip("+!?~"), "add" if "+" in word else None, "!" in word
+        lines = None if "?" in word else [("ann", "a", 1)]
+        run_night(site, folder, name, lines, op=op, full=full, any_day="~" in word)
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        "01-02-2026+ ~28-02-2026! 01-03-2026+ 02-03-2026+",
+        "~12-31-2026! 01-01-2027+",
+        "week-51+ week-52! week-01+? week-02+ week-03+",
+        "sat+ sun! mon+? tue+",
+        "thu+ fri! mon+",
+        "week-02+ week-20+ week-39+ week-40!",
+        "jan-4+ apr-4+ jul-4+ oct-4!",
+        "delta-1+ full-30! delta-2+",
+        "full-1! delta-1+ delta-2+ delta-3+ full-2! delta-4+",
+        "full-5! delta-6+ delta-8+? full-7! delta-8+",
+        "2026-01-05-1+ 2026-01-05-2+ 2026-01-05! 2026-01-06-1+ 2026-01-06!",
+    ],
+)
+def test_additions_and_full_nights_load_in_their_order(site, tmp_path, names):
+    site.declare()
+    run_nights(site, tmp_path, names)
+    since = names.rpartition("!")[2]
+    site.check([("ann", "a", 1 + since.count("+") - since.count("?"))])
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        "full-5! delta-6+ delta-8+ full-7!",
+        "full-5 delta-6+ delta-8+ full-7",
+        "delta-5+ delta-6+? full-7! delta-6+",
+        "delta-4 full-7 delta-5+ delta-6",
+        "week-02+ week-20+ week-39+ week-38!",
+        "fri+ sun! sat+",
+    ],
+)
+def test_a_late_night_among_additions_changes_nothing(site, tmp_path, names):
+    earlier, _, late = names.rpartition(" ")
+    site.declare()
+    run_nights(site, tmp_path, earlier)
+    rows = site.rows()
+    with pytest.raises(Conflict, match="--any-day"):
+        run_nights(site, tmp_path, late)
+    assert site.rows() == rows
+
+
+def test_a_late_night_brings_back_no_user_that_a_full_one_dropped(site, tmp_path):
+    site.declare()
+    run_night(site, tmp_path, "delta-5", [("bo", "a", 1)])
+    run_nights(site, tmp_path, "full-7!")
+    with pytest.raises(Conflict, match="those of full-7"):
+        run_night(site, tmp_path, "delta-6", [("bo", "a", 2)])
+
+
+def test_a_late_addition_does_not_follow_a_full_load_of_a_later_date(site, tmp_path):
+    site.declare()
+    site.load([("ann", "a", 1)], full=True, as_of="2026-01-04")
+    with pytest.raises(Conflict, match="may count twice"):
+        run_nights(site, tmp_path, "2026-01-03+")
+    run_nights(site, tmp_path, "2026-01-04+ 2026-01-05+")

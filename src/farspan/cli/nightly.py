@@ -127,11 +127,11 @@ def _load_night(
     from farspan.client.rows import RowsClient
     from farspan.inputs import nights
     from farspan.inputs.files import shown
-    from farspan.rows.api import NO_LINES
+    from farspan.rows.api import NO_LINES, id_of_empty_addition
 
     rows, files = RowsClient(connection), nights.place_of(folder, night)
     window_days, day = _persist(partial(rows.dataset, dataset)).window_days, nights.day_named(night)
-    adds = f"{night}@add"  # the id of an empty load, which says that a night without files adds
+    adds = id_of_empty_addition(night)
     earlier = [] if options["op"] else _persist(partial(rows.loads, dataset, night))
     undecided = not (options["op"] or any(each.content != NO_LINES for each in earlier))
     if undecided and _persist(partial(rows.loads, dataset, adds)):
@@ -139,7 +139,7 @@ def _load_night(
     ordered = not (window_days or options["any_day"] or options["op"] == "add")
     if not (window_days or options["day_column"]):
         options["as_of"] = nights.export_day(night) if ordered else nights.day_in(night)
-        options["night"] = not options["any_day"]
+        options["night"] = not (options["any_day"] or nights.has_no_order(night))
         if options["op"] == "add" and not day:  # a day may have several nights with equal lines
             options["any_day"] = True
     elif not options["day_column"]:

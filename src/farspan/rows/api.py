@@ -217,6 +217,11 @@ def id_of_erasing(erasure: str) -> str:
     return f"erase-{hashlib.sha256(erasure.encode()).hexdigest()[:32]}"
 
 
+def id_of_empty_addition(night: str) -> str:
+    """The id of an empty load, which says that a night without files adds."""
+    return f"{night}@add"
+
+
 def id_of_day(history: str, day: date | None) -> str:
     return f"{history}@{day}"
 

@@ -7,7 +7,7 @@ from itertools import islice, takewhile
 from typing import NamedTuple
 
 from farspan.errors import Conflict
-from farspan.rows.api import Load, LoadRequest, RowNumbers
+from farspan.rows.api import Load, LoadRequest, RowNumbers, id_of_empty_addition
 from farspan.rows.batch import Op
 from farspan.rows.state import FOREVER_US, Ledger, OpenLoad
 from farspan.rows.table import exports, night_names
@@ -97,9 +97,9 @@ def check_order(ledger: Ledger, load: Load | LoadRequest) -> None:
         return
     if load.op == "replace":
         check_night(ledger, night)
-        if load.full and (later := _doubtful_night(ledger, night)):
+        if (later := _doubtful_night(ledger, night)) and (load.full or later.full):
             raise _undoes_night(ledger, night, later, is_sure=False)
-    elif later := _later_full_night(ledger, night):
+    elif later := _later_full_night(ledger, night, load.as_of):
         raise Conflict(
             f"night {night} may count twice in dataset {ledger.dataset.name}, which has the later "
             f"full export {later.id}; if that lacks its lines, pass --any-day"
@@ -137,16 +137,27 @@ def _undoes_night(ledger: Ledger, night: str, later: Load, is_sure: bool) -> Con
     )
 
 
-def _later_full_night(ledger: Ledger, night: str) -> Load | None:
+def _later_full_night(ledger: Ledger, night: str, as_of: date | None) -> Load | None:
     """The last full load, if it would have dropped this addition had that come in time."""
-    last = islice((each for each in reversed(ledger.committed.values()) if each.full), 1)
-    for load, ahead in _comparable(night, last):
-        since = takewhile(load.__ne__, reversed(ledger.committed.values()))
-        # Names without a year may have gone round since an old one.
-        is_next = next((own < 0 for _, own in _comparable(night, since)), False)
-        if ahead > 0 and not _is_mistyped(ledger, load):
-            return load if night_names.days_in(night) or not is_next else None
-    return None
+    loads = reversed(ledger.committed.values())
+    since: list[Load] = []
+    while (full := next(loads, None)) and not full.full:
+        since.append(full)
+    if not (full and full.rows) or _is_mistyped(ledger, full):
+        return None
+    if as_of and full.as_of and as_of < full.as_of:
+        return full
+    ahead = night_names.compare(night, full.id, _is_night(full))
+    if night_names.days_in(night):
+        return full if (ahead or 0) > 0 else None
+    # Other names may have gone round, or be numbered apart. So the site must have passed its place.
+    before = list(islice(loads, RECENT_LOADS))
+    if any(each.id == id_of_empty_addition(night) for each in before):
+        is_later = night_names.may_follow(full.id, night) if ahead is None else ahead > 0
+        return full if is_later else None
+    is_next = next((own < 0 for _, own in _comparable(night, since)), False)
+    is_passed = any(own < 0 for _, own in _comparable(night, before))
+    return full if (ahead or 0) > 0 and is_passed and not is_next else None
 
 
 def _doubtful_night(ledger: Ledger, night: str) -> Load | None:
@@ -154,9 +165,16 @@ def _doubtful_night(ledger: Ledger, night: str) -> Load | None:
 
     There is none once the loads have shown that the two series are numbered apart.
     """
-    latest = islice(reversed(ledger.committed.values()), RECENT_LOADS)
-    nights = [each for each in latest if each.rows and each.op == "replace" and _is_night(each)]
     own = night_names.spelling(night)
+
+    def counts(load: Load) -> bool:
+        """Its own series' additions come in any order, and an export may follow its own parts."""
+        return load.op == "replace" or not (
+            night_names.spelling(load.id) == own or load.id.startswith(night)
+        )
+
+    latest = islice(reversed(ledger.committed.values()), RECENT_LOADS)
+    nights = [each for each in latest if each.rows and _is_night(each) and counts(each)]
     others = list(takewhile(lambda each: night_names.spelling(each.id) != own, nights))
     last, *before = [each.id for each in nights[len(others) :]] or [""]
     later = [each for each in others if night_names.may_follow(each.id, night)]
@@ -178,11 +196,17 @@ def _is_night(load: Load) -> bool:
 
 
 def _later_night(ledger: Ledger, night: str) -> Load | None:
-    """Additions come in any order, so it looks back as far as the last night that replaced rows."""
+    """Additions come in any order, so it looks back as far as the last night that replaced rows.
+
+    A name of a cycle that seems to be ahead is not, if one that this night follows came after it.
+    """
+    passed: list[Load] = []
     for load, ahead in _comparable(night, reversed(ledger.committed.values())):
         if _is_mistyped(ledger, load):
             continue
-        if ahead > 0:
+        if ahead <= 0:
+            passed.append(load)
+        elif night_names.days_in(night) or not any(_follows(e, load) for e in reversed(passed)):
             return load
         if load.op == "replace":
             if night_names.days_in(night):
@@ -191,6 +215,10 @@ def _later_night(ledger: Ledger, night: str) -> Load | None:
             first, _ = next(_comparable(night, replacing))
             return load if night_names.is_between(night, first.id, load.id) else None
     return None
+
+
+def _follows(night: Load, other: Load) -> bool:
+    return (night_names.compare(night.id, other.id) or 0) < 0
 
 
 def _comparable(night: str, loads: Iterable[Load]) -> Iterator[tuple[Load, int]]:

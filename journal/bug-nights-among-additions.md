@@ -1,0 +1,20 @@
+# Nights among additions were refused in order, and taken when late
+
+**Found by** an independent, model-run test of the [fix for late nights](bug-late-night-of-another-series.md), on real nodes.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A late `full-7 --full` dropped the addition `delta-8`. | Only another series' nights that replace were looked at. | Its additions count too, but not a night's own parts, such as `jan-5-2`. |
+| A late `delta-6` brought back a user that `full-7 --full` had dropped. | Only stored rows were protected. | After a full night, it is refused whatever its users. |
+| A late addition `delta-6` counted twice after `full-7`, and so did a dated one after `ingest --full --as-of`. | Only names of one spelling were compared. | Dates are compared too. So are the two series, if the night had been sealed without files. |
+| The addition `01-03-2026` was refused after the full night `28-02-2026`, which 0.9.0 took. | Names that have no order were compared. | They are not. |
+| So was `week-02` after `week-52` and a week without files. | A name that had gone round looked late. | An addition without a date is late only if the site had passed its place before the full night. |
+| So was `week-40` after weekly additions from `week-02` on. | `week-02` looked like next year's. | It is not, if a night between them follows it. |
+
+**Test.** The last four in `tests/inputs/test_nightly.py`.
+
+**Cost.** A series with its own numbers may need `--any-day` once after another's additions or full night.
+
+**What is left.** A late addition still counts twice if it was loaded by `ingest`, if the later night replaced rows without
+`--full`, or if it has no date and the site has no sign of its place. A later export need not have an addition's lines,
+and refusing on a guess stopped nights that were in order. `tests/known/test_loads.py` has the cases.
