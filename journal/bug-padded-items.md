@@ -8,7 +8,7 @@
 
 **Fix.** A new item is refused if it differs from one in the catalogue only in the spaces around it, whichever of the two has them. Trimming would part padded items from the columns that they already have, and refusing all padding would stop datasets whose exports are all padded alike.
 
-**What remains.** The check needs one spelling in the catalogue. Two sites that first add an item at the same moment can still add both spellings.
+**What remains.** The check needs one spelling in the catalogue. Two sites that first add an item at the same moment can still add both spellings, as `tests/known/test_loads.py` shows.
 
 **Test.** `tests/inputs/test_padded_items.py`.
 

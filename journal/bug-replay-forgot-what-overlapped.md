@@ -29,12 +29,4 @@ have lost theirs.
 **A gap.** My first version took any answer. An independent review restored the answering site too, while the one with the
 note was down, and the rows were dropped.
 
-**Open: it can keep too much.** An independent check of recorded requests found two ways in which a replay takes another
-run's beginning for its own, and keeps rows that its original dropped.
-
-- Loads without ids are named by their lines, so a note also fits a later run of the same files.
-- The backup has an open run of the same lines, which never committed.
-
-Numbering the runs would mend the first, but a replay that skips a run would then drop rows. The second could go by the
-other sites' notes, but a missing note does not prove that nothing overlapped. Both were weighed and not built.
-`tests/known/test_loads.py` has the cases.
+**It could keep too much,** if it [took another run for its own](bug-replay-took-another-run.md).

@@ -18,7 +18,7 @@ from farspan.rows.commands.upkeep import Drop, Revive
 from farspan.rows.segments import segment, summing
 from tests.inputs.site import LINES, OTHER, TODAY, YESTERDAY, table, with_and_without_days
 from tests.inputs.test_history import history
-from tests.rows.support import destroy
+from tests.rows.support import destroy, hash_of
 
 AMOUNTS = [19.99, 0.07, 84.31, 3.3, 0.1]
 
@@ -173,6 +173,17 @@ def test_a_replayed_full_load_keeps_what_came_while_its_first_run_was_open(
     site.fold_history()
     site.load(LINES, replay=True, **export)
     site.check([*LINES, ("ann", "b", 1)])
+
+
+def test_a_replayed_full_load_keeps_nothing_for_a_dead_run_of_its_lines(site, gate):
+    export = [("bo", "a", 1)]
+    site.declare()
+    gate.die_before("commit", site.load, export, full=True, as_of=YESTERDAY)
+    site.call(site.service.set_replaying(True))
+    site.load([("ann", "b", 1)], op="add", load_id="signups", replay=True)
+    site.load(export, full=True, as_of=TODAY, replay=True)
+    if hash_of("ann") in site.rows():
+        pytest.fail("the addition is kept")
 
 
 def test_an_addition_that_a_late_export_has_replaced_can_be_added_again(site):

@@ -4,15 +4,16 @@ A test may fail only by the error that its mark names. Any other is another faul
 """
 
 import asyncio
+from contextlib import suppress
 from functools import partial
 
 import pytest
 
-from farspan.errors import Conflict
-from tests.campaign.patience import insist
+from farspan.client.loading import ingest
+from farspan.errors import BadInput, Conflict
 from tests.inputs.conftest import gate, services, site  # noqa: F401
-from tests.inputs.site import TODAY, YESTERDAY
-from tests.inputs.test_nightly import run_night
+from tests.inputs.site import TODAY, YESTERDAY, table
+from tests.inputs.test_nightly import run_night, run_nights
 from tests.inputs.test_repeats import AMOUNTS, amounts, earlier_release
 from tests.jobs.stage import on_stage
 from tests.jobs.test_replayed_full_loads import Loader
@@ -68,6 +69,16 @@ def test_a_late_night_is_refused_even_if_its_name_goes_up_or_has_no_order(site, 
         run_night(site, tmp_path, late, [("ann", "b", 1)])
 
 
+@known("the site cannot tell that the later export has its lines")
+@pytest.mark.parametrize("names", ["delta-5+ full-7! delta-6+", "2026-01-04 2026-01-03+"])
+def test_a_late_addition_does_not_follow_any_export_that_has_it(site, tmp_path, names):
+    earlier, _, late = names.rpartition(" ")
+    site.declare()
+    run_nights(site, tmp_path, earlier)
+    with pytest.raises(Conflict):
+        run_nights(site, tmp_path, late)
+
+
 @known("no site has a note of the overlap")
 @on_stage()
 async def test_a_replay_keeps_what_overlapped_a_full_load_while_the_site_was_cut_off(stage):
@@ -98,31 +109,35 @@ def test_an_unfinished_addition_of_0_4_0_that_others_followed_can_be_finished(wi
         assert await present(rows) == expected_fold([whole, later])
 
 
-@known("the replay takes the beginning of a run that never committed")
-def test_a_replayed_full_load_keeps_nothing_for_a_dead_run_of_its_lines(site, gate):
-    export = [("bo", "a", 1)]
+@known("no site has a note that the run died")
+def test_a_lone_site_s_replayed_full_load_keeps_nothing_for_a_dead_run_of_its_id(site, gate):
+    export = partial(site.load, [("bo", "a", 1)], full=True, load_id="weekly")
     site.declare()
-    gate.die_before("commit", site.load, export, full=True, as_of=YESTERDAY)
-    site.call(site.service.set_replaying(True))
+    gate.die_before("commit", export)
+    site.call(site.service.set_replaying(True))  # the run was dropped only after this backup
     site.load([("ann", "b", 1)], op="add", load_id="signups", replay=True)
-    site.load(export, full=True, as_of=TODAY, replay=True)
+    export(replay=True)
     if hash_of("ann") in site.rows():
         pytest.fail("the addition is kept")
 
 
-@known("the note of an overlap fits every run of the same lines")
+@known("each loader checks its items against the catalogue that it read")
 @on_stage()
-async def test_a_replayed_full_load_keeps_nothing_for_an_earlier_run_s_overlap(stage):
-    def both():
-        loader.add(1), loader.export()
+async def test_two_sites_that_first_add_an_item_at_once_do_not_add_two_spellings(stage):
+    def load(site, item, **options):
+        link = stage.cluster[site].connect()
+        return ingest(link, "e", table([("ann", item, 1)]), unknown_items="add", **options)
 
-    await (loader := Loader(stage, "unnamed")).declare()
-    loader.add = partial(loader.load, "ann")
-    await asyncio.to_thread(loader.export, meanwhile=[1])
-    await stage.back_up("b")
-    await asyncio.to_thread(both)
-    await loader.lose_all_since_the_backup()
-    await asyncio.to_thread(loader.add, 1)
-    await asyncio.to_thread(insist, "the replay", loader.export)
-    if hash_of("ann") in await loader.rows():
-        pytest.fail("the other load is kept")
+    def meanwhile(step, share):
+        if items:
+            load("a", items.pop())
+
+    items = ["jazz"]
+    await stage.rows["a"].create_dataset("e", items=["soul"])
+    await stage.jobs["a"].wait_dataset_declared("e")
+    with suppress(BadInput):
+        await asyncio.to_thread(load, "b", "jazz  ", on_progress=meanwhile)
+    names = await stage.rows["a"].catalogue("e")
+    assert "jazz" in names
+    if "jazz  " in names:
+        pytest.fail("it has two columns")

@@ -1,24 +1,31 @@
 """Has the other sites remember what overlapped this one's full loads; see `rows.table.overlaps`.
 
 A note is an overlap's hash, keyed with the secret of `erasure_memory`. So it tells others nothing.
+A verdict is encrypted with that secret, as one block with the start of its hash.
 """
 
 import logging
+from collections import defaultdict
 from contextlib import suppress
 from typing import Annotated
 
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from msgspec import Meta, Struct
 
 from farspan.concurrency import Backoff, together
 from farspan.errors import FarspanError, NotReady
 from farspan.jobs.erasure_memory import ErasureMemory
 from farspan.jobs.site import CALL_TIMEOUT_S, LONGEST_PAUSE_S, RETRY_S, SiteServices
-from farspan.rows.table.overlaps import HASH_BYTES, KEPT, Overlap
+from farspan.rows.state import HASH_BYTES, KEPT_NOTES
+from farspan.rows.table.overlaps import VERDICT_BYTES, was_kept
 from farspan.sitelog.table import Entry
 from farspan.transport import keys
 from farspan.transport.api import Method
 
-Notes = Annotated[list[Annotated[bytes, Meta(max_length=HASH_BYTES)]], Meta(max_length=2 * KEPT)]
+START_BYTES = HASH_BYTES - VERDICT_BYTES
+KEPT = 2 * KEPT_NOTES  # of another site
+
+Notes = Annotated[list[Annotated[bytes, Meta(max_length=HASH_BYTES)]], Meta(max_length=KEPT)]
 Heard = dict[str, list[bytes]]
 """The table's state: each other site's notes, oldest first."""
 
@@ -43,23 +50,18 @@ class OverlapMemory:
     def __init__(self, site: SiteServices, erasures: ErasureMemory) -> None:
         self._site, self._erasures, host = site, erasures, site.host
         self._table = host.log.table("overlap_notes", Heard, tuple[str, list[bytes]], {}, _keep)
-        site.rows.loading.overlaps_among = self._among
+        site.rows.loading.noted = self._among
         site.serve(TELL, self._hear)
         site.serve(RECALL, self._notes_of)
         host.rpc.serve(GATHER, self._gather)
         host.log.while_leader("jobs.tell_overlaps", self._run)
 
-    async def _among(self, possible: list[Overlap]) -> list[Overlap]:
+    async def _among(self, hashes: list[bytes], time_us: int) -> set[bytes]:
         """Those that the site had before its loss. It knows itself of any from before a backup."""
         site = self._site
-        if not site.peers or max(each.time_us for each in possible) <= site.back_since_us():
-            return []
-        known = await site.ask_leader(GATHER, None)
-
-        def is_noted(each: Overlap) -> bool:
-            return any(_note(secret, each.hash) in known.notes for secret in known.secrets)
-
-        return await site.host.io(lambda: list(filter(is_noted, possible)))
+        if not (hashes and site.peers) or time_us <= site.back_since_us():
+            return set()
+        return await site.host.io(_noted, hashes, await site.ask_leader(GATHER, None))
 
     async def _gather(self, _request: None) -> Recalled:
         """From all other sites, or at least from one that has kept its past."""
@@ -76,8 +78,8 @@ class OverlapMemory:
         silent = [peer for peer in site.peers if peer not in answered]
         if silent and not any(map(self._has_kept_its_past, answered)):
             raise NotReady(
-                "this full load would drop rows that were replayed before it, and only the other "
-                "sites know whether those were first saved while it was open; run it again once "
+                "which rows this replay must keep depends on how its original ran, and only the "
+                "other sites know that; run it again once "
                 f"site {site.name} reaches site {', '.join(silent)}"
             )
         return known
@@ -125,11 +127,34 @@ class OverlapMemory:
 
 
 def _note(secret: bytes, overlap: bytes) -> bytes:
+    if verdict := overlap[HASH_BYTES:]:
+        return _cipher(secret).encryptor().update(overlap[:START_BYTES] + verdict)
     return keys.derive(secret, "overlap", overlap.hex())[:HASH_BYTES]
+
+
+def _cipher(secret: bytes) -> Cipher[modes.ECB]:
+    """For single blocks, which differ in their hashes or stamps."""
+    return Cipher(algorithms.AES(keys.derive(secret, "overlap verdict")), modes.ECB())
+
+
+def _noted(hashes: list[bytes], known: Recalled) -> set[bytes]:
+    """A note that is no verdict decrypts to a start that no hash has."""
+    verdicts = defaultdict(list)
+    for secret in known.secrets:
+        decrypt = _cipher(secret).decryptor().update
+        for block in (decrypt(note) for note in known.notes if len(note) == HASH_BYTES):
+            verdicts[block[:START_BYTES]].append(block[START_BYTES:])
+
+    def holds(hashed: bytes) -> bool:
+        if own := verdicts.get(hashed[:START_BYTES]):
+            return was_kept(own)
+        return any(_note(secret, hashed) in known.notes for secret in known.secrets)
+
+    return set(filter(holds, hashes))
 
 
 def _keep(heard: Heard, told: tuple[str, list[bytes]], _: Entry) -> None:
     """There is room for all that a restored site tells, beside all that it has lost."""
     peer, notes = told
     new = set(notes)
-    heard[peer] = [*(each for each in heard.get(peer, []) if each not in new), *notes][-2 * KEPT :]
+    heard[peer] = [*(each for each in heard.get(peer, []) if each not in new), *notes][-KEPT:]

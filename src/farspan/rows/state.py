@@ -3,7 +3,8 @@
 `invariants` says what holds of it after every entry.
 """
 
-from collections.abc import Callable, Collection
+import hashlib
+from collections.abc import Callable, Collection, Iterable
 from datetime import date, timedelta
 from functools import cached_property
 from operator import attrgetter
@@ -32,6 +33,8 @@ from farspan.steady import Instant, Moment
 FOREVER_US = 2**62
 KEPT_RECEIPTS = 100_000  # a dataset; loads and `forgotten` stand in for older ones
 KEPT_SEALS = 1000
+KEPT_NOTES = 4000  # a site; see `table.overlaps`
+HASH_BYTES = 16
 BUCKET_SLOTS = 2**32 // BUCKETS
 CLOSE_US = 60_000_000  # longer than a change takes from its date to its entry
 KEPT_STAMPS = 2**16  # a dataset; beyond that, the older ones are thinned out
@@ -488,11 +491,22 @@ class State(Struct):
         for number in numbers:
             del self.files[load.staged.pop(number).file]
 
-    def abort(self, ledger: Ledger, load_id: str) -> None:
-        """Drop a load, if it is open. A history's days go together."""
+    def note(self, notes: Iterable[bytes]) -> None:
+        """For the other sites to remember through a restore."""
+        self.overlaps = [*self.overlaps, *notes][-KEPT_NOTES:]
+
+    def abort(self, ledger: Ledger, load_id: str, reopens: str = "") -> None:
+        """Drop a load, if it is open. A history's days go together.
+
+        A full one is noted as dead, unless its ticket `reopens`, or a restore has stopped it.
+        """
         found = ledger.open_loads.get(load_id)
-        for each in ledger.open_as(found.load.name) if found else ():
+        days = ledger.open_as(found.load.name) if found else []
+        for each in days:
             self.unstage(ledger.open_loads.pop(each.load.id), list(each.staged))
+        if not self.replaying:
+            tickets = {each.load.ticket for each in days if each.load.full} - {reopens}
+            self.note(map(death_of, sorted(tickets)))
 
     def abandon(self, ledger: Ledger, load_id: str) -> None:
         """Drop an open load that nothing replaces. No job may take its label for complete."""
@@ -554,6 +568,15 @@ class State(Struct):
                 f"the cutoff {cutoff_us} us is older than the history of dataset {dataset}, "
                 f"which starts at {ledger.horizon_us} us; submit a job with a later cutoff"
             )
+
+
+def hash_of_note(*words: object) -> bytes:
+    return hashlib.sha256("\0".join(map(str, words)).encode()).digest()[:HASH_BYTES]
+
+
+def death_of(ticket: str) -> bytes:
+    """The note that a run of a full load has ended without a commit."""
+    return hash_of_note("dead", ticket)
 
 
 def _check_after(cut: Cut, erased_us: int) -> None:

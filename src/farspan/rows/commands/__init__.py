@@ -5,7 +5,7 @@ from typing import Any
 
 from farspan.errors import Unavailable
 from farspan.rows.commands.batches import DropCorrected, PutBatch, Resent, SealLabel
-from farspan.rows.commands.beginning import BeginHistory, BeginLoad
+from farspan.rows.commands.beginning import BeginHistory, BeginHistoryAnew, BeginLoad, BeginLoadAnew
 from farspan.rows.commands.cuts import (
     Keep,
     NoteBlocking,
@@ -58,7 +58,8 @@ from farspan.sitelog.table import Entry
 VALIDATE = os.environ.get("FARSPAN_VALIDATE") == "1"  # see `invariants`
 
 BeforeUpgrade = Begin | EndUndo | Record | Remember | EndMend | SetSeal
-Loading = BeginLoad | BeginHistory | StageBatch | CommitLoad | CommitHistory | RefuseCorrection
+Beginning = BeginLoad | BeginHistory | BeginLoadAnew | BeginHistoryAnew
+Loading = Beginning | StageBatch | CommitLoad | CommitHistory | RefuseCorrection
 AfterUpgrade = Returned | Loading | PutBatch | Erase | CommitErasure | Readmit | SealLabel
 Command = (
     BeforeUpgrade

@@ -43,6 +43,10 @@ class _Begin(Change):
     strict_ids: bool = False  # up to 0.8.0, fewer rules told which earlier load a request repeats
     outlasting: tuple[Overlap, ...] = ()  # of a replayed full load: each day's first
 
+    def _is_other_run(self, load: Load) -> bool:
+        """Whether a replay does not repeat that load, though it has the same lines."""
+        return False
+
     def _ledger(self, state: State) -> Ledger:
         ledger, request = state.ledger(self.dataset), self.request
         ledger.check_generation(self.generation)
@@ -88,6 +92,7 @@ class _Begin(Change):
         """`earlier` has what is committed under the request's id. Only what differs is opened."""
         ledger, answers = state.ledger(self.dataset), {load.id: load for load in earlier}
         unlike = {load.id for load in earlier if load.id in request.unlike and not load.checksum}
+        unlike |= {load.id for load in earlier if self._is_other_run(load)}
         new = [
             each
             for each in wanted
@@ -123,13 +128,25 @@ class _Begin(Change):
         for each in new:
             each.load, each.holds_seal = replace(each.load, seal=label), not self.revised
             if self.strict_ids and state.replaying:
-                each.since_us = _first_beginning_us(ledger, each, self.outlasting)
+                each.since_us = self._first_beginning_us(ledger, each)
             ledger.check_in_window(each.load.day, self.today[0])
             check_may_commit(ledger, each, self.revised, self.shares_days)
             answers[each.load.id] = replace(each.load, missing=each.missing())
         if not self.trial:
             self._open(state, new, running)
         return sorted(answers.values(), key=lambda load: load.id)
+
+    def _first_beginning_us(self, ledger: Ledger, replay: OpenLoad) -> int:
+        """A replayed full load keeps the rows that were saved while its first run was open."""
+        own = (
+            since_us
+            for load, since_us in ledger.interrupted
+            if load.has_lines_of(replay.load)
+            and (load.id == replay.load.id or not replay.named)
+            and not self._is_other_run(load)
+        )
+        replayed = (each.time_us for each in self.outlasting if each.day == replay.load.day)
+        return min([replay.since_us, *own, *replayed])
 
     def _rerun(
         self,
@@ -166,7 +183,7 @@ class _Begin(Change):
             labels.hold(ledger, [each.load for each in new])
         if new[0].load.ticket == self.ticket and not any(each.staged for each in new):
             for each in running:
-                state.abort(ledger, each.load.id)
+                state.abort(ledger, each.load.id, reopens=self.ticket)
         ledger.open_loads |= {each.load.id: each for each in new}
         if len(loads := ledger.last_touched()) > MAX_OPEN_LOADS:
             state.abandon(ledger, min(loads, key=lambda each: each.touched_us).load.id)
@@ -238,15 +255,20 @@ class BeginHistory(_Begin):
         return loads
 
 
-def _first_beginning_us(ledger: Ledger, replay: OpenLoad, outlasting: tuple[Overlap, ...]) -> int:
-    """A replayed full load keeps the rows that were saved while its first run was open."""
-    own = (
-        since_us
-        for load, since_us in ledger.interrupted
-        if load.has_lines_of(replay.load) and (load.id == replay.load.id or not replay.named)
-    )
-    replayed = (each.time_us for each in outlasting if each.day == replay.load.day)
-    return min([replay.since_us, *own, *replayed])
+class BeginLoadAnew(BeginLoad):
+    """A command of its own, since a node of 0.9.0 would ignore a new field and get other rows."""
+
+    other_runs: tuple[tuple[str, str], ...] = ()  # ids and tickets
+
+    def _is_other_run(self, load: Load) -> bool:
+        return (load.id, load.ticket) in self.other_runs
+
+
+class BeginHistoryAnew(BeginHistory):
+    other_runs: tuple[tuple[str, str], ...] = ()  # as in `BeginLoadAnew`
+
+    def _is_other_run(self, load: Load) -> bool:
+        return (load.id, load.ticket) in self.other_runs
 
 
 def _overtaken(request: LoadSettings) -> NotReady:

@@ -235,14 +235,14 @@ class SetReplaying(Change):
 
 def for_restore(state: State, revised: bool = True) -> None:
     """Stop the loaders that outlive a restore, and take only loads that repeat lost ones."""
+    again, state.replaying = state.replaying, True
     for ledger in state.ledgers.values():
         if revised:
             declared.convert_holds(ledger)
         full = [(e.load, e.since_us) for e in ledger.open_loads.values() if e.load.full]
-        ledger.interrupted = ledger.interrupted + full if state.replaying else full
+        ledger.interrupted = ledger.interrupted + full if again else full
         for each in ledger.last_touched():
             state.abandon(ledger, each.load.id)
-    state.replaying = True
 
 
 def batch_id_of(load: Load, number: int) -> str:

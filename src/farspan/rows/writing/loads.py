@@ -2,11 +2,11 @@
 
 import asyncio
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from datetime import date
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.failpoints import failpoint
@@ -14,7 +14,6 @@ from farspan.rows.api import (
     NO_LINES,
     OTHER_ORDER,
     OTHER_ROWS,
-    DayLines,
     HistoryRequest,
     Load,
     LoadRequest,
@@ -23,7 +22,7 @@ from farspan.rows.api import (
 )
 from farspan.rows.batch import Batch
 from farspan.rows.commands.batches import DropCorrected, When
-from farspan.rows.commands.beginning import BeginHistory, BeginLoad
+from farspan.rows.commands.beginning import BeginHistory, BeginHistoryAnew, BeginLoad, BeginLoadAnew
 from farspan.rows.commands.large_erasures import CommitErasure
 from farspan.rows.commands.loads import (
     CommitHistory,
@@ -37,12 +36,12 @@ from farspan.rows.reading.shards import Shards
 from farspan.rows.segments import segment
 from farspan.rows.state import FOREVER_US, OpenLoad
 from farspan.rows.storage.store import Store
-from farspan.rows.table import losses, overlaps, retention
-from farspan.rows.table.overlaps import Overlap
+from farspan.rows.table import losses, retention
 from farspan.rows.timing import Timing
 from farspan.rows.writing.collisions import Collisions
 from farspan.rows.writing.erasing import Erasing
 from farspan.rows.writing.intake import ATTEMPTS, Buckets, Intake, Sifter, crowded
+from farspan.rows.writing.replays import Noted, Original, recall
 from farspan.specs import Cut
 
 LISTED_LOADS = 10_000
@@ -58,8 +57,7 @@ class Loads:
         self._intake = intake
         self._erasing = erasing
         self._timing = timing
-        self.overlaps_among: Callable[[list[Overlap]], Awaitable[list[Overlap]]]
-        self.overlaps_among = lambda _possible: asyncio.sleep(0, [])
+        self.noted: Noted = lambda _notes, _time_us: asyncio.sleep(0, set())
         self._host.log.while_leader("rows.idle_loads", self._keep_dropping_idle)
 
     async def begin(
@@ -75,7 +73,10 @@ class Loads:
             request = replace(request, id=own_id, correct=False, seen_index=None, replay=True)
         asked = dataset, generation, request, ticket, today, trial
         begin = BeginLoad(*asked, revised=True, shares_days=True, strict_ids=True, erasure=erasure)
-        begin = replace(begin, outlasting=await self._outlasting(dataset, request))
+        outlasting, other_runs = await self._original(dataset, request)
+        begin = replace(begin, outlasting=outlasting)
+        if other_runs:
+            begin = BeginLoadAnew(**asdict(begin), other_runs=other_runs)
         load = await self._store.table.propose(begin, Load)
         return (await self._with_lost(dataset, [load], trial))[0]
 
@@ -90,7 +91,10 @@ class Loads:
         ticket = secrets.token_hex(8)
         asked = dataset, generation, request, ticket, today, trial
         begin = BeginHistory(*asked, revised=True, shares_days=True, strict_ids=True)
-        begin = replace(begin, outlasting=await self._outlasting(dataset, request))
+        outlasting, other_runs = await self._original(dataset, request)
+        begin = replace(begin, outlasting=outlasting)
+        if other_runs:
+            begin = BeginHistoryAnew(**asdict(begin), other_runs=other_runs)
         loads = await self._store.table.propose(begin, list[Load])
         return await self._with_lost(dataset, loads, trial)
 
@@ -197,24 +201,11 @@ class Loads:
         running = filter(chosen, (each.load for each in ledger.open_loads.values()))
         return [replace(load, bounds=[]) for load in [*committed[-LISTED_LOADS:], *running]]
 
-    async def _outlasting(
-        self, dataset: str, request: LoadRequest | HistoryRequest
-    ) -> tuple[Overlap, ...]:
-        """For each day of a replayed full load, the first rows that its original did not drop."""
-        if not (request.full and request.replay):
-            return ()
+    async def _original(self, dataset: str, request: LoadRequest | HistoryRequest) -> Original:
+        if not (request.replay and (request.full or request.correct)):
+            return Original()
         await self._host.log.sync()
-        ledger, own = self._store.state.ledger(dataset), request.id or ""
-        parts: dict[str, LoadRequest | DayLines] = (
-            {own: request}
-            if isinstance(request, LoadRequest)
-            else {id_of_day(own, each.day): each for each in request.days}
-        )
-        new = (part for load_id, part in parts.items() if load_id not in ledger.committed)
-        full = {part.day: overlaps.name_of(request.id, part.content) for part in new}
-        possible = list(overlaps.possible(ledger, full, reversed(ledger.receipts.values())))
-        found = await self.overlaps_among(possible) if possible else []
-        return tuple({each.day: each for each in found}.values())
+        return await recall(self._store.state, dataset, request, self.noted)
 
     async def _before_commit(
         self, dataset: str, ticket: str
