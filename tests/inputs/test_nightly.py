@@ -467,6 +467,8 @@ def run_nights(site, folder, names):
         "week-02+ week-20+ week-39+ week-40!",
         "jan-4+ apr-4+ jul-4+ oct-4!",
         "delta-1+ full-30! delta-2+",
+        "delta-nov-30+ delta-dec-1+ delta-jan-5+ full-jan-7!",
+        "app-107 ~x-1 ~web-6 web-7 app-108 x-2 web-8!",
         "full-1! delta-1+ delta-2+ delta-3+ full-2! delta-4+",
         "full-5! delta-6+ delta-8+? full-7! delta-8+",
         "2026-01-05-1+ 2026-01-05-2+ 2026-01-05! 2026-01-06-1+ 2026-01-06!",
@@ -488,6 +490,7 @@ def test_additions_and_full_nights_load_in_their_order(site, tmp_path, names):
         "delta-4 full-7 delta-5+ delta-6",
         "week-02+ week-20+ week-39+ week-38!",
         "fri+ sun! sat+",
+        "delta-nov-30 delta-dec-1 delta-jan-5 full-jan-7! delta-jan-6",
     ],
 )
 def test_a_late_night_among_additions_changes_nothing(site, tmp_path, names):
@@ -514,3 +517,5 @@ def test_a_late_addition_does_not_follow_a_full_load_of_a_later_date(site, tmp_p
     with pytest.raises(Conflict, match="may count twice"):
         run_nights(site, tmp_path, "2026-01-03+")
     run_nights(site, tmp_path, "2026-01-04+ 2026-01-05+")
+    with pytest.raises(Conflict, match="an addition only for the users"):
+        run_nights(site, tmp_path, "2026-01-02")

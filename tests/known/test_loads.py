@@ -11,6 +11,7 @@ import pytest
 
 from farspan.client.loading import ingest
 from farspan.errors import BadInput, Conflict
+from farspan.rows.batch import Batch
 from tests.inputs.conftest import gate, services, site  # noqa: F401
 from tests.inputs.site import TODAY, YESTERDAY, table
 from tests.inputs.test_nightly import run_night, run_nights
@@ -77,6 +78,24 @@ def test_a_late_addition_does_not_follow_any_export_that_has_it(site, tmp_path, 
     run_nights(site, tmp_path, earlier)
     with pytest.raises(Conflict):
         run_nights(site, tmp_path, late)
+
+
+@known("a load without rows leaves no sign that its date was plausible")
+def test_a_late_addition_does_not_follow_a_full_night_of_erased_users(site, tmp_path):
+    site.declare()
+    site.client.erase("d", ["ann"])
+    run_nights(site, tmp_path, "2026-01-04!")
+    with pytest.raises(Conflict):
+        run_night(site, tmp_path, "2026-01-03", [("bo", "a", 1)], op="add")
+
+
+@known("a folded sum does not say whether a newer batch is in it", raises=Conflict)
+def test_a_dated_batch_stops_no_export_of_a_user_who_only_had_an_addition(site):
+    site.declare()
+    site.client.put("d", "new", Batch(["ann"], [0, 1], [0], [1]), as_of=TODAY)
+    site.load([("bo", "a", 1)], op="add", load_id="signups")
+    site.fold_history()
+    site.load([("bo", "b", 1)], as_of=YESTERDAY)
 
 
 @known("no site has a note of the overlap")

@@ -14,6 +14,10 @@ from farspan.rows.state import Ledger
 from farspan.rows.table.retention import Period
 
 FOR_LOAD, FOR_BATCH = "pass --any-day", "leave out as_of"
+RELOAD = (
+    "then load the later ones again under new ids, but an addition only for the users whose rows "
+    "this has replaced or dropped"
+)
 
 
 def is_dated(as_of: date | None, today: date) -> bool:
@@ -29,8 +33,7 @@ def check_not_late(
     if op == "replace" and as_of and newest and as_of < newest:
         raise Conflict(
             f"this export of {as_of} would replace newer rows of dataset "
-            f"{ledger.dataset.name}, which has that of {newest}; to load it, {remedy}, and "
-            "then load the later ones again under new ids"
+            f"{ledger.dataset.name}, which has that of {newest}; to load it, {remedy}, and {RELOAD}"
         )
     if any(first_us < drops_before_us for first_us, _ in newer_batches(ledger, op, as_of)):
         raise undoes_batches(ledger, as_of, remedy)

@@ -131,8 +131,7 @@ def _is_correction(ledger: Ledger, night: str) -> bool:
 def _undoes_night(ledger: Ledger, night: str, later: Load, is_sure: bool) -> Conflict:
     return Conflict(
         f"night {night} would replace newer rows of dataset {ledger.dataset.name}, which has "
-        f"those of {later.id}; to load it, pass --any-day, and then load the later nights "
-        "again under new ids"
+        f"those of {later.id}; to load it, pass --any-day, and {exports.RELOAD}"
         + ("" if is_sure else "; if it is in fact the newest, pass --any-day this once")
     )
 
@@ -177,8 +176,16 @@ def _doubtful_night(ledger: Ledger, night: str) -> Load | None:
     nights = [each for each in latest if each.rows and _is_night(each) and counts(each)]
     others = list(takewhile(lambda each: night_names.spelling(each.id) != own, nights))
     last, *before = [each.id for each in nights[len(others) :]] or [""]
-    later = [each for each in others if night_names.may_follow(each.id, night)]
-    if not later or any(night_names.may_follow(each, last) for each in before):
+    later: list[Load] = []
+    passed: list[Load] = []
+    for each in others:
+        if not night_names.may_follow(each.id, night):
+            passed.append(each)
+        elif not _is_followed(each, passed):
+            later.append(each)
+    newest = {tuple(night_names.spelling(each)): each for each in reversed(before) if later}
+    newest.pop(tuple(own), None)
+    if not later or any(night_names.may_follow(each, last) for each in newest.values()):
         return None
     # In one numbering, the other series would have gone on from above the last night's number.
     has_own_numbers = last and night_names.compare(last, others[-1].id) is None
@@ -196,17 +203,14 @@ def _is_night(load: Load) -> bool:
 
 
 def _later_night(ledger: Ledger, night: str) -> Load | None:
-    """Additions come in any order, so it looks back as far as the last night that replaced rows.
-
-    A name of a cycle that seems to be ahead is not, if one that this night follows came after it.
-    """
+    """Additions come in any order, so it looks back as far as the last night that replaced rows."""
     passed: list[Load] = []
     for load, ahead in _comparable(night, reversed(ledger.committed.values())):
         if _is_mistyped(ledger, load):
             continue
         if ahead <= 0:
             passed.append(load)
-        elif night_names.days_in(night) or not any(_follows(e, load) for e in reversed(passed)):
+        elif night_names.days_in(night) or not _is_followed(load, passed):
             return load
         if load.op == "replace":
             if night_names.days_in(night):
@@ -217,8 +221,9 @@ def _later_night(ledger: Ledger, night: str) -> Load | None:
     return None
 
 
-def _follows(night: Load, other: Load) -> bool:
-    return (night_names.compare(night.id, other.id) or 0) < 0
+def _is_followed(night: Load, newer: list[Load]) -> bool:
+    """A name of a cycle only seems to be ahead, if one that is behind has come after it."""
+    return any((night_names.compare(each.id, night.id) or 0) < 0 for each in reversed(newer))
 
 
 def _comparable(night: str, loads: Iterable[Load]) -> Iterator[tuple[Load, int]]:
