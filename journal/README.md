@@ -211,9 +211,11 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Two mistakes that no site can recognise](what-no-load-can-tell.md)
 - [A late night passed for the next cycle's, and a morning for a late night](bug-late-night-passed-for-the-next-cycle.md)
 - [A late night of another series replaced newer rows, or counted twice](bug-late-night-of-another-series.md)
+- [Nights among additions were refused in order, and taken when late](bug-nights-among-additions.md)
 - [Three faults of nights without files](bug-three-faults-of-empty-nights.md)
 - [A renewed job lacked a correction that came as it made its cut](bug-correction-between-seal-and-cut.md)
 - [A replayed full load dropped the loads that had overlapped it](bug-replay-forgot-what-overlapped.md)
+- [A replay took another run of the same lines for its original](bug-replay-took-another-run.md)
 - [A correction at a recovering site was undone by an older one](bug-correction-during-a-recovery.md)
 - [Correcting the id of `rows erase` saved the rows that it meant to erase](bug-correction-of-an-erasure-by-keys.md)
 - [A history with an emptied day could not change its op](bug-correction-with-another-op.md)
