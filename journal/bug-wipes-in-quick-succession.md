@@ -10,7 +10,7 @@ So it could wipe c before c had told a anything, or b before its last message. W
 The refusal is right. An erasure is acknowledged when one other site has its note, so the wiped site may have been the only one that had it, and the third site's word proves nothing.
 
 **Fix.** The test also waits until both other sites are witnesses of the site that it wipes next. Its assertions and steps are unchanged, and so is the product.
-The same delay, in all tests that resume a site in one process, showed that two more rested on this race: `test_the_latest_version_of_an_old_backup_gets_a_second_copy` and `test_a_restored_site_takes_new_declarations_only_from_a_member`. They wait likewise.
+The same delay, in all tests that resume a site in one process, showed that three more rested on this race: `test_the_latest_version_of_an_old_backup_gets_a_second_copy`, `test_a_restored_site_takes_new_declarations_only_from_a_member` and `test_a_restored_site_that_is_cut_off_serves_no_older_version_as_the_latest`. They wait likewise.
 
 A site could instead wait with its resumption until all others had told it again. That was rejected: a site with an open loss does not finish its telling, so two restored sites would wait for each other.
 

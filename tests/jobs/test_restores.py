@@ -14,6 +14,7 @@ from farspan.jobs.decider import Decider
 from farspan.jobs.history_sync import HistorySync
 from tests.jobs.stage import SITES, on_stage
 from tests.jobs.test_choices import readers_get
+from tests.jobs.test_lost_erasures import witnessed
 from tests.jobs.test_pasts import commit_and_close
 from tests.support.site import eventually
 
@@ -46,6 +47,7 @@ async def test_a_restore_of_every_site_is_noticed(stage):
 @on_stage()
 async def test_a_restored_site_that_is_cut_off_serves_no_older_version_as_the_latest(stage):
     await commit_and_close(stage, "j1")
+    await witnessed(stage, "c")
     await stage.back_up("c")
     await stage.commit("j2")
     await asyncio.gather(stage.stop("a"), stage.stop("b"))
