@@ -13,4 +13,4 @@ Witnesses keep the cut notes of earlier releases for good. One is ignored once t
 
 **Cost.** The list of lost erasures shows less of a long id. Two such erasures that 0.9.0 made still look alike if the site is lost before it has run this release.
 
-**Tests.** The last three in `tests/jobs/test_erasure_order.py`.
+**Tests.** Those that use `LONG` in `tests/jobs/test_erasure_order.py`. The fix left [two holes after an upgrade](bug-cut-ids-after-an-upgrade.md).

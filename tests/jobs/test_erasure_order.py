@@ -296,3 +296,22 @@ def test_the_cut_ids_of_release_0_9_still_know_their_repeats(kept, retold):
     site.bars.pop()
     site.recall("witness", witness)
     assert site.replay().due() == witness[-1:]
+
+
+def test_another_dataset_s_notes_do_not_put_a_cut_readmission_behind_a_later_erasure():
+    site, steps = Site(), [*LONG_STEPS[1:2], ("gdpr-2", KEYS[:1], None)]
+    site.send("gdpr-1", KEYS[:1], None)
+    for step in steps:
+        site.send(*step)
+    other = notes_of(site.bars[:2])
+    outcome, witness = site.outcome(), notes_of(site.bars)
+    witness[1] = replace(witness[1], id=LONG[:48])
+    for _ in range(2):
+        site.bars, site.recovery = site.bars[:1], Recovery()
+        site.recall("witness", witness)
+        for note in site.replay().due():
+            site.send(*steps[not note.from_day])
+        assert site.outcome() == outcome
+        site.recovery.settle()
+        site.recovery.past["other"] = other
+        witness = woven(witness, None, site.recovery.with_past("d", site.bars))

@@ -8,7 +8,7 @@ import pytest
 
 from farspan import Client
 from farspan.errors import Conflict
-from farspan.jobs import erasure_memory, erasure_table, node_keys
+from farspan.jobs import erasure_memory, erasure_order, erasure_table, node_keys
 from farspan.jobs.api import Resume
 from farspan.jobs.commands import Ask
 from farspan.jobs.erasure_order import SEALED_BYTES
@@ -296,3 +296,25 @@ async def test_another_site_has_the_note_before_the_acknowledgement(stage, monke
         users = pa.table({"user": [f"u{number}" for number in range(200)]})
         assert (await client.ingest("d", users, op="erase")).batches > 1
     assert remembered(stage, "a") or remembered(stage, "c")
+
+
+@on_stage()
+async def test_an_upgrade_tells_cut_ids_again_though_the_last_id_is_short(stage, monkeypatch):
+    rows, long = stage.rows["b"], "gdpr-request-from-the-privacy-portal-of-larkspur-media-"
+    with monkeypatch.context() as release_0_9:
+        release_0_9.setattr(erasure_order, "_shortened", lambda whole: whole[:48])
+        await rows.erase("d", ["ann"], batch_id=f"{long}1")
+        await stage.back_up("b")
+        await rows.readmit("d", ["ann"], DAY, "back")
+        await rows.erase("d", ["ann"], batch_id=f"{long}2")
+        await rows.erase("d", ["bo"], batch_id="short")
+        await told(stage, 4)
+        await stage.stop("b")
+    await stage.start("b")
+    await rows.erase("d", ["cy"], batch_id="last")
+    await eventually(lambda: all(len(remembered(stage, at)) in (5, 7) for at in "ac"), 60)
+    await lose(stage)
+    with pytest.raises(
+        Conflict, match=r"readmission back .*; erasure gdpr-request.*; erasure short"
+    ):
+        await resume(stage)

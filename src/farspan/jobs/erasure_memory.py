@@ -59,6 +59,7 @@ class ErasureMemory:
     def __init__(self, site: SiteServices) -> None:
         self._site = site
         self._told: dict[str, dict[str, int]] = {}  # by site and `drop_key`: of how many bars
+        self._retold: set[str] = set()  # the sites that surely have the long ids in today's form
         self._gave_up = False  # no other site has heard anything since a wait for that ran out
         log = site.host.log
         self._table = log.table("erasure_notes", Memory, Change, Memory(), apply)
@@ -159,6 +160,7 @@ class ErasureMemory:
     async def _run(self) -> None:
         site = self._site
         self._told.clear()
+        self._retold.clear()
         while not site.state.recovery.in_force:
             memory, losses = self._table.state, site.state.history.losses
             unsettled = any(x.found_us == memory.loss_us and not x.settlement for x in losses)
@@ -248,12 +250,15 @@ class ErasureMemory:
         for dataset, notes in own.items():
             head = Note.opened(heads[dataset], [memory.secret]) if dataset in heads else None
             known = notes.index(head) + 1 if head in notes else 0
+            if secret_id and peer not in self._retold:
+                known = next((at for at in range(known) if notes[at].is_shortened), known)
             for first in range(known, len(notes), NOTES_A_CALL):
                 after = notes[first - 1].sealed(memory.secret) if first else b""
                 page = [note.sealed(memory.secret) for note in notes[first : first + NOTES_A_CALL]]
                 await send(Telling(dataset=dataset, after=after, notes=page, whole=bool(secret_id)))
         if secret_id:
             await send(Telling(told_under=secret_id))
+            self._retold.add(peer)
 
     def _notes_for(self, peer: str, dataset: str, bars: list[Bar]) -> list[Note]:
         """During a loss, only the new erasures: repeats may still be in the wrong order."""

@@ -76,7 +76,12 @@ class Note(Struct, frozen=True, array_like=True, omit_defaults=True):
     @property
     def may_be_cut(self) -> bool:
         """Its id, by an earlier release. After an upgrade, the site tells such a note again."""
-        return len(self.id) == _ID_LENGTH and not _SHORTENED_ID.fullmatch(self.id)
+        return len(self.id) == _ID_LENGTH and not self.is_shortened
+
+    @property
+    def is_shortened(self) -> bool:
+        """Its id, which an earlier release would have cut."""
+        return bool(_SHORTENED_ID.fullmatch(self.id))
 
     @property
     def readable(self) -> bool:
@@ -145,7 +150,7 @@ def lost_of(
 
     The bars after `back_us` are from after the loss, whatever the clocks of the lost past said.
     """
-    retold = {(n.entry, n.id[:_KEPT_LENGTH]) for n in notes if _SHORTENED_ID.fullmatch(n.id)}
+    retold = {(n.entry, n.id[:_KEPT_LENGTH]) for n in notes if n.is_shortened}
     notes = [n for n in notes if not (n.may_be_cut and (n.entry, n.id[:_KEPT_LENGTH]) in retold)]
     own, done = notes_of(bars, notes), set(settled)
     if done.union(own).issuperset(notes):

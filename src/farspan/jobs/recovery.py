@@ -71,8 +71,8 @@ class Recovery(Struct):
 
     def with_past(self, name: str, bars: list[Bar]) -> list[Note]:
         """What a witness must keep. The repeats alone would not show the requests' first order."""
-        past = (note for note in self.past.get(name, ()) if note.readable)
-        return list(dict.fromkeys([*past, *notes_of(bars, self.settled)]))
+        past = [note for note in self.past.get(name, ()) if note.readable]
+        return list(dict.fromkeys([*past, *notes_of(bars, [*past, *self.unfiled])]))
 
     def settle(self, dormant: Collection[str] = (), files: bool = True) -> None:
         kept = {dataset: self.owed.pop(dataset) for dataset in dormant if dataset in self.owed}
