@@ -147,3 +147,23 @@ async def test_a_site_loads_while_its_leader_has_yet_to_be_upgraded(stage):
     for host in stage.cluster["b"].hosts.values():
         del host.rpc._handlers[history_sync.IS_REPLACED.name]
     assert (await stage.put("b", "tonight")).rows == 1
+
+
+@on_stage()
+async def test_old_machines_acknowledge_no_erasure_while_the_new_ones_are_down(
+    stage,
+    store,
+    by_snapshot,  # noqa: F811
+):
+    await backups(stage, "b").back_up(store)
+    async with old_machines(stage) as old:
+        await wipe(stage, "b")
+        await backups(stage, "b").restore(store)
+        await resume(stage, "b")
+        await stage.stop("b")
+        await old.restart(*old.nodes)
+        await eventually(
+            lambda: all(each.jobs.site.state.history.open_loss() for each in old.services.values())
+        )
+        with pytest.raises(Unavailable):
+            await Blocking(RowsClient(old.connect(retry_s=0))).erase("d", ["first"])

@@ -1,10 +1,14 @@
 """Two faults in one job refund nothing to a site that was a message ahead of the others."""
 
 import asyncio
+from datetime import date, timedelta
+from itertools import permutations
 
 import pytest
 
 from farspan.errors import NotReady
+from farspan.exposure.books import Witnessed
+from farspan.exposure.ledger import Ledger, Window
 from farspan.failpoints import Faults, arm
 from farspan.jobs.api import Resume
 from farspan.jobs.runner import JobRunner
@@ -105,3 +109,32 @@ async def test_a_total_is_incomplete_once_no_site_has_witnessed_the_last_jobs(st
     await resume(stage, "a")
     total = stage.services("a").jobs.site.engine.budget.standing("d").total
     assert total.complete == (lost == "ab")
+
+
+@on_stage()
+async def test_the_total_is_also_incomplete_at_a_site_that_resumes_after_another(stage):
+    stage.script.pays = True
+    await stage.commit("first")
+    await all_closed(stage)
+    for step in stage.back_up, stage.stop, stage.lose:
+        await asyncio.gather(*map(step, SITES))
+    await eventually(lambda: all(stage.table(s).history.losses for s in SITES))
+    await eventually(lambda: not any(stage.table(s).unasked for s in SITES))
+    pairs = list(permutations(SITES, 2))
+    await eventually(lambda: all(stage.table(s).history.heard_from(t).losses for s, t in pairs))
+    await resume(stage, "a")
+    await eventually(
+        lambda: any(x.settlement for x in stage.table("b").history.heard_from("a").losses)
+    )
+    await resume(stage, "b")
+    assert not stage.services("b").jobs.site.engine.budget.standing("d").total.complete
+
+
+@on_stage()
+async def test_a_forgotten_job_counts_for_the_longest_window_of_the_site_s_own_ledger(stage):
+    for name, days in ("short", 1), ("long", 90):
+        await stage.rows["a"].create_dataset(name, columns=4, window_days=days)
+    budget, day = stage.services("a").jobs.site.engine.budget, date(2025, 3, 1)
+    await budget.recover({"short": Witnessed({day: 3.5}, 1, 0.0)})
+    later = Ledger(budget._table.state, "short", Window(day + timedelta(90), 1))
+    assert later.spent() == 3.5

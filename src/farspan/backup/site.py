@@ -62,6 +62,7 @@ class Site:
         self.release = release
         self.folder_version = folder_version
         self.table = host.log.table(TABLE, Backups, NoteBackup | DeclareInPlace, Backups(), _apply)
+        services.declared_us = lambda: self.table.state.restored_us
         self.pins = Pins(host, services.rows, services.versions)
         self.transfer = Transfer(host, services.rows, services.versions)
 

@@ -7,6 +7,7 @@ from functools import partial
 from typing import NamedTuple
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from farspan.errors import Refused
 from farspan.exposure import pacing
@@ -194,6 +195,9 @@ class Budget:
     async def recover(self, witnessed: dict[str, Witnessed], lost: bool = True) -> None:
         """Take in what another site has witnessed. After a loss, pay for what is new."""
         for dataset, seen in witnessed.items():
+            if lost:  # the witness may keep apart what shares a ledger here
+                longest_days = max(seen.longest_days, self._longest_days(dataset))
+                seen = replace(seen, longest_days=longest_days)
             command = Recover(dataset, seen, lost, ahead_days=1, shared=True, redated=True)
             await self._table.propose(command)
 
@@ -209,10 +213,14 @@ class Budget:
         if cut is not None:
             today, time_us = cut.first_day and cut.first_day + timedelta(days or 0), cut.time_us
         window = Window(today, days) if days and today else None
+        reach = self._longest_days(dataset), min(self._rows.days(dataset), default=NO_DAY)
+        return Ledger(self._table.state, dataset, window, day_of(time_us), time_us, *reach)
+
+    def _longest_days(self, dataset: str) -> int:
+        """Of the windows of its ledger's datasets."""
         sharing = self.sharing(dataset)
         windows = (each.window_days or 0 for each in self._rows.datasets() if each.name in sharing)
-        reach = max(windows, default=0), min(self._rows.days(dataset), default=NO_DAY)
-        return Ledger(self._table.state, dataset, window, day_of(time_us), time_us, *reach)
+        return max(windows, default=0)
 
     def _purpose(
         self, model: ModelSpec, settings: SolverSettings, start: int | None, cut: Cut

@@ -5,6 +5,8 @@ to each site at a time. So a site that is shown any other mark above the last co
 lost the part of its log that had it, however much it has logged since.
 """
 
+from collections.abc import Collection
+
 from msgspec import Struct, field
 from msgspec.structs import replace
 
@@ -86,14 +88,27 @@ class History(Struct):
         wiped = not loss.since_us and loss.witness != loss.site
         return began_us > self.began_us or (wiped and began_us == self.began_us)
 
-    def is_lost_with(self, peers: list[str]) -> bool:
+    def is_lost_with(self, peers: list[str], recovering: Collection[str] = ()) -> bool:
         """Whether this site and all of these have gone back in time, and none has resumed.
 
-        Those that it first met after a restore are left out: they may have seen none of its past.
+        It does not count if one has resumed that was still `recovering` when it answered. Those
+        that this site first met after a restore are left out: they may have seen none of its past.
         """
         older = (peer for peer in peers if not 0 < self.restored_us < self.told_to(peer).first_us)
-        sites = [self.losses, *(self.heard_from(peer).losses for peer in older)]
-        return all(any(x.went_back and not x.settlement for x in losses) for losses in sites)
+        sites = [
+            (self.losses, False),
+            *((self.heard_from(p).losses, p in recovering) for p in older),
+        ]
+        return all(
+            any(x.went_back and (unsure or not x.settlement) for x in losses)
+            for losses, unsure in sites
+        )
+
+    def is_unconfirmed(self, peers: list[str], since_us: int) -> bool:
+        """Whether a site has shown it a loss since then, and none has called it back yet."""
+        shown = (x for x in self.losses if x.witness != x.site and x.found_us > since_us)
+        epochs = (self.told_to(peer).confirmed.epoch for peer in peers)
+        return any(not x.settlement for x in shown) and max(epochs, default=self.epoch) < self.epoch
 
     def gaps(self) -> list[tuple[int, int]]:
         """The stretches of time whose records the site has lost. Several sites may report each."""

@@ -90,12 +90,24 @@ class HistorySync:
             raise Unavailable(Restoring(REPLACED).refusal)
 
     async def _is_replaced(self, _: None) -> bool:
-        """A site that is cut off must go on loading, so silence counts as a no."""
+        """A site that is cut off must go on loading, so silence counts as a no.
+
+        It does not once a site has shown these machines a later past, which may be their heirs'.
+        """
         site = self._site
         if not self._was_just_answered():
             await site.host.log.sync()
             await site.until(self._has_tried, REACH_TIMEOUT_S)
+        if not await site.until(self._has_verdict, REACH_TIMEOUT_S):
+            raise Unavailable(
+                f"site {site.name} has lost its past, and no other site has yet confirmed that "
+                "these are its current machines"
+            )
         return site.host.log.restoring.state.attempt == REPLACED
+
+    def _has_verdict(self) -> bool:
+        site, history = self._site, self._site.state.history
+        return site.host.log.frozen or not history.is_unconfirmed(site.peers, site.declared_us())
 
     def _was_just_answered(self) -> bool:
         since_s = self._now_s() - ANSWER_LASTS_S

@@ -88,6 +88,7 @@ class SiteServices:
         self.carried = CarriedTime(host, self.clocks)
         self.trade_choices: Callable[[str], Awaitable[None]] = lambda _peer: asyncio.sleep(0)
         self.may_be_restored: Callable[[], bool] = lambda: False  # this node has yet to judge that
+        self.declared_us: Callable[[], int] = lambda: 0  # the operator's last `site restore`
         self.origin: Callable[[], str] = lambda: ""  # drawn at its first start; restores keep it
         self.copying: defaultdict[tuple[str, int], Copying] = defaultdict(Copying)
         self.changed = Wakeup()

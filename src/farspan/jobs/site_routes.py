@@ -158,7 +158,7 @@ class SiteRoutes:
     async def _note_unwitnessed_exposure(self) -> None:
         """If every site has lost its past, the totals must say that they may lack some jobs."""
         site, budget = self._site, self._site.engine.budget
-        if site.state.history.is_lost_with(site.peers):
+        if site.state.history.is_lost_with(site.peers, site.state.recovery.recovering):
             unknown = Witnessed({}, 0, 0.0, complete=False)
             await budget.recover({each.name: unknown for each in site.rows.datasets()})
 

@@ -1,0 +1,14 @@
+# Replaced machines acknowledged changes while the new ones were down
+
+**Found by** an independent, model-run test of the operator's tools, on real nodes.
+
+**How it showed.** The old machines reached another site while the new ones were restarting. They acknowledged a load and an erasure. The next version lacked the row, and had the erased user.
+
+**Cause.** The other site's answer showed them a later past, so they recorded a loss. Its call back to the site's addresses then failed, and they took that for silence.
+
+**Fix.** Silence is no longer enough once another site has shown a loss. Changes are acknowledged again when any site has accepted the new epoch, which it does only after calling back.
+My first version also refused after `site restore --in-place` at the old machines, which an earlier test caught. A declared restore is the operator's word, and now ends the doubt.
+
+**Cost.** A site that really has lost its past, has declared no restore, and is cut off between those two messages, answers erasures and replayed loads with exit code 75 until it is in contact again. It still saves them.
+
+**Test.** `test_old_machines_acknowledge_no_erasure_while_the_new_ones_are_down` in `tests/backup/test_replaced.py`.
