@@ -167,3 +167,39 @@ async def test_old_machines_acknowledge_no_erasure_while_the_new_ones_are_down(
         )
         with pytest.raises(Unavailable):
             await Blocking(RowsClient(old.connect(retry_s=0))).erase("d", ["first"])
+
+
+@asynccontextmanager
+async def idle_old_machines(stage, store, monkeypatch):
+    """They run on through the restore, and have told the other sites all that they have."""
+
+    async def tell_once_awake(self, *arguments):
+        if self._site.host not in old.hosts.values() or awake:
+            await tell(self, *arguments)
+
+    await backups(stage, "b").back_up(store)
+    tell, awake = HistorySync._tell, False
+    async with old_machines(stage) as old:
+        await wipe(stage, "b")
+        await backups(stage, "b").restore(store)
+        await resume(stage, "b")
+        monkeypatch.setattr(HistorySync, "_tell", tell_once_awake)
+        monkeypatch.setattr(history_sync, "REACH_TIMEOUT_S", 10)  # for a busy machine
+        monkeypatch.setattr(history_sync, "ANSWER_LASTS_S", 0)
+        await old.restart(*old.nodes)
+        syncs = [each.rows.check_not_replaced.__self__ for each in old.services.values()]
+        await eventually(lambda: any(has_told(sync, "a") and has_told(sync, "c") for sync in syncs))
+        awake = True
+        yield old
+
+
+def has_told(sync, peer):
+    last = sync._tries.get(peer, history_sync.Try())
+    return last.answered and last.progress == sync._progress(peer)
+
+
+@on_stage()
+async def test_idle_old_machines_add_no_backup(stage, store, monkeypatch, by_snapshot):  # noqa: F811
+    async with idle_old_machines(stage, store, monkeypatch) as old:
+        with pytest.raises((NotReady, Unavailable), match="on other machines"):
+            await Blocking(BackupsClient(old.connect(retry_s=3))).back_up(store)

@@ -4,13 +4,14 @@ import asyncio
 from contextlib import suppress
 
 from farspan import Client
+from farspan.client.versions import VersionsClient
 from farspan.errors import NotReady, Unavailable
 from tests.backup.conftest import store  # noqa: F401
 from tests.backup.staged import backups, copies_in_log, resume, wipe
 from tests.backup.test_recovery import lose_all
-from tests.backup.test_replaced import old_machines, put
+from tests.backup.test_replaced import idle_old_machines, old_machines, put
 from tests.jobs.conftest import by_snapshot  # noqa: F401
-from tests.jobs.stage import SITES, on_stage
+from tests.jobs.stage import SITES, Blocking, on_stage
 from tests.jobs.test_closings import begin_without, holders, losses
 from tests.jobs.test_pasts import commit_and_close
 from tests.known.test_sites import known
@@ -81,6 +82,17 @@ async def test_old_machines_that_reach_a_site_that_missed_the_restore_acknowledg
             await asyncio.to_thread(put, Client(old.connect()))
             acknowledged = True
     assert not acknowledged
+
+
+@known("machines with nothing to tell ask no other site")
+@on_stage()
+async def test_idle_old_machines_serve_no_latest(stage, store, monkeypatch, by_snapshot):  # noqa: F811
+    await commit_and_close(stage, "j")
+    async with idle_old_machines(stage, store, monkeypatch) as old:
+        served = False
+        with suppress(NotReady):
+            served = bool(await Blocking(VersionsClient(old.connect())).open("m"))
+    assert not served
 
 
 @known("the absent site may yet refuse, and every row must then be there")

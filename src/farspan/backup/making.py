@@ -99,6 +99,7 @@ class Making:
             next_name(names, await self._pruning.dated(time_us)), head, body, key
         )
         await site.table.propose(NoteBackup(self._secret, begun_us=body.time_us))
+        await site.services.rows.check_not_replaced()  # idle machines would never have asked
         await self._run(self._write_manifest, manifest)
         await site.table.propose(NoteBackup(self._secret, time_us))
         self._progress.phase = "pruning"

@@ -63,6 +63,7 @@ class Site:
         self.folder_version = folder_version
         self.table = host.log.table(TABLE, Backups, NoteBackup | DeclareInPlace, Backups(), _apply)
         services.declared_us = lambda: self.table.state.restored_us
+        host.log.confirmed.append(lambda: self.table.state.begun_us[-1:])
         self.pins = Pins(host, services.rows, services.versions)
         self.transfer = Transfer(host, services.rows, services.versions)
 

@@ -1,0 +1,17 @@
+# Idle replaced machines never learnt of their fate
+
+**Found by** an independent, model-run test of the operator's tools, on real nodes. **The backup is fixed, and the rest is open.**
+
+**How it showed.** The old machines had only been paused, and got no load afterwards. They reported good health and served an old version as the latest. Their nightly backup became the store's newest.
+The new machines then took that backup for a past that they had lost, and refused backups and jobs.
+
+**Cause.** Old machines learn of a restore only by telling another site of a change, and a backup was no change.
+
+**Fix.** It now is one, and its manifest is written only after the check that loads wait for.
+
+**Cost.** Each backup sends one mark to every other site, and waits for the first answer, or for 3.5 s at a site that is cut off.
+
+**What stays open.** Until their first change or backup, such machines still serve their last version as the latest, as a site that is cut off does. No fix was tried.
+It would take a heartbeat between idle sites, which exchange nothing today, or a round trip between sites for a read. Old machines that are cut off also still make backups.
+
+**Tests.** `test_idle_old_machines_add_no_backup` in `tests/backup/test_replaced.py`. `test_idle_old_machines_serve_no_latest` in `tests/known/test_restores.py` is expected to fail.
