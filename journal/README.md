@@ -438,6 +438,10 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Replaced machines acknowledged a load before they had asked anybody](bug-old-machines-took-a-load.md)
 - [Replaced machines acknowledged a load when their leader died](bug-old-machines-lost-their-leader.md)
 - [Replaced machines believe a site that has missed the restore](bug-old-machines-asked-the-wrong-site.md)
+- [Replaced machines acknowledged changes while the new ones were down](bug-old-machines-while-the-new-were-down.md)
+- [Idle replaced machines never learnt of their fate](bug-idle-old-machines.md)
+- [The cut ids of 0.9.0 brought erased users back after an upgrade](bug-cut-ids-after-an-upgrade.md)
+- [A restore still shortened a job's exposure, or called a total complete](bug-exposure-by-the-witness-s-books.md)
 - [A site that was behind took a restored site's "latest" back](bug-a-lagging-site-took-latest-back.md)
 - [Two long ids that began alike hid a lost erasure](bug-long-ids-hid-an-erasure.md)
 - [An erasure from all datasets missed one that a restore had lost](bug-erasure-from-all-missed-a-dataset.md)
