@@ -10,8 +10,12 @@
 | The addition `01-03-2026` was refused after the full night `28-02-2026`, which 0.9.0 took. | Names that have no order were compared. | They are not. |
 | So was `week-02` after `week-52` and a week without files. | A name that had gone round looked late. | An addition without a date is late only if the site had passed its place before the full night. |
 | So was `week-40` after weekly additions from `week-02` on. | `week-02` looked like next year's. | It is not, if a night between them follows it. |
-| `delta-nov-30` stopped `full-jan-7`, and let a late `delta-jan-6` replace it. | Last year's names passed for later ones, and for proof that the series are numbered apart. | The same rule applies, and only each other series' newest night is proof. |
+| `delta-nov-30` stopped `full-jan-7`, and let a late `delta-jan-6` replace it. | Last year's names passed for later ones, and for proof that the series are numbered apart. | A night in between excuses them too, and only each other series' newest night is proof. |
 | Following a refusal's advice counted later additions twice. | It said to load all later nights again. | It says for which users. |
+
+**Two mistakes.** I first let a night in between excuse any name that seemed ahead. An independent test showed that a late
+addition `day-365` then let `day-001` replace `day-003`. Within one series, the rule now holds only for a higher week.
+The same test showed that one series' additions passed for proof that all were numbered apart, so each is now judged alone.
 
 **Test.** The last four in `tests/inputs/test_nightly.py`.
 
@@ -20,3 +24,5 @@
 **What is left.** A late addition still counts twice if it was loaded by `ingest`, if the later night replaced rows without
 `--full` or had only erased users, or if it has no date and the site has no sign of its place. A later export need not have an addition's lines,
 and refusing on a guess stopped nights that were in order. `tests/known/test_loads.py` has three of the cases.
+A late `full-14` drops `delta-15` if the deltas began with `delta-7` after `full-7`, since `full-1`, `delta-1`, `delta-3`,
+`full-2` is in order and looks the same. As in 0.9.0, additions from before a new year can stop a night that is in order, if its name has no year.

@@ -18,7 +18,7 @@ from farspan.rows.commands.upkeep import Drop, Revive
 from farspan.rows.segments import segment, summing
 from tests.inputs.site import LINES, OTHER, TODAY, YESTERDAY, table, with_and_without_days
 from tests.inputs.test_history import history
-from tests.rows.support import destroy, hash_of
+from tests.rows.support import destroy
 
 AMOUNTS = [19.99, 0.07, 84.31, 3.3, 0.1]
 
@@ -175,15 +175,13 @@ def test_a_replayed_full_load_keeps_what_came_while_its_first_run_was_open(
     site.check([*LINES, ("ann", "b", 1)])
 
 
-def test_a_replayed_full_load_keeps_nothing_for_a_dead_run_of_its_lines(site, gate):
-    export = [("bo", "a", 1)]
+def test_a_replay_with_a_later_date_keeps_what_overlapped_its_original(site, gate):
     site.declare()
-    gate.die_before("commit", site.load, export, full=True, as_of=YESTERDAY)
+    gate.die_before("commit", site.load, LINES, full=True, load_id="export", as_of=YESTERDAY)
+    site.load([("ann", "b", 1)], op="add", load_id="signups")
     site.call(site.service.set_replaying(True))
-    site.load([("ann", "b", 1)], op="add", load_id="signups", replay=True)
-    site.load(export, full=True, as_of=TODAY, replay=True)
-    if hash_of("ann") in site.rows():
-        pytest.fail("the addition is kept")
+    site.load(LINES, full=True, load_id="export", as_of=TODAY, replay=True)
+    site.check([*LINES, ("ann", "b", 1)])
 
 
 def test_an_addition_that_a_late_export_has_replaced_can_be_added_again(site):

@@ -5,7 +5,6 @@ A test may fail only by the error that its mark names. Any other is another faul
 
 import asyncio
 from contextlib import suppress
-from functools import partial
 
 import pytest
 
@@ -80,6 +79,14 @@ def test_a_late_addition_does_not_follow_any_export_that_has_it(site, tmp_path, 
         run_nights(site, tmp_path, late)
 
 
+@known("the first addition has the full night's number, as in a series with its own numbers")
+def test_a_late_second_full_night_drops_no_addition(site, tmp_path):
+    site.declare()
+    run_nights(site, tmp_path, "full-7! delta-7+ delta-15+")
+    with pytest.raises(Conflict):
+        run_nights(site, tmp_path, "full-14!")
+
+
 @known("a load without rows leaves no sign that its date was plausible")
 def test_a_late_addition_does_not_follow_a_full_night_of_erased_users(site, tmp_path):
     site.declare()
@@ -129,15 +136,21 @@ def test_an_unfinished_addition_of_0_4_0_that_others_followed_can_be_finished(wi
 
 
 @known("no site has a note that the run died")
-def test_a_lone_site_s_replayed_full_load_keeps_nothing_for_a_dead_run_of_its_id(site, gate):
-    export = partial(site.load, [("bo", "a", 1)], full=True, load_id="weekly")
+def test_a_replayed_full_load_keeps_nothing_for_a_dead_run_of_its_lines(site, gate):
+    export = [("bo", "a", 1)]
     site.declare()
-    gate.die_before("commit", export)
-    site.call(site.service.set_replaying(True))  # the run was dropped only after this backup
+    gate.die_before("commit", site.load, export, full=True, as_of=YESTERDAY)
+    site.call(site.service.set_replaying(True))
     site.load([("ann", "b", 1)], op="add", load_id="signups", replay=True)
-    export(replay=True)
+    site.load(export, full=True, as_of=TODAY, replay=True)
     if hash_of("ann") in site.rows():
         pytest.fail("the addition is kept")
+
+
+@known("the first additions' names look like next year's", raises=Conflict)
+def test_a_first_full_night_loads_after_additions_that_have_passed_a_new_year(site, tmp_path):
+    site.declare()
+    run_nights(site, tmp_path, "nov-30+ dec-1+ jan-5+ jan-7!")
 
 
 @known("each loader checks its items against the catalogue that it read")

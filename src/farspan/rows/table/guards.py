@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable, Iterator
 from datetime import date
 from functools import partial
-from itertools import islice, takewhile
+from itertools import islice
 from typing import NamedTuple
 
 from farspan.errors import Conflict
@@ -160,38 +160,48 @@ def _later_full_night(ledger: Ledger, night: str, as_of: date | None) -> Load | 
 
 
 def _doubtful_night(ledger: Ledger, night: str) -> Load | None:
-    """The first night of another series that may be later, since the last one of its own series.
+    """Of the nights of other series that may be later, a full one or else the first.
+
+    Its own series' additions come in any order, and an export may follow its own parts.
+    """
+    latest = islice(reversed(ledger.committed.values()), RECENT_LOADS)
+    nights = [each for each in latest if each.rows and _is_night(each)]
+    own, last = night_names.spelling(night), None
+    series: dict[tuple[str, ...], list[Load]] = {}  # all that replace rows count as one
+    for each in nights:
+        if (spelling := night_names.spelling(each.id)) == own:
+            last = last or (each if each.op == "replace" else None)
+        elif each.op == "replace":
+            series.setdefault((), []).append(each)
+        elif not each.id.startswith(night):
+            series.setdefault(("add", *spelling), []).append(each)
+    later = (each for others in series.values() for each in _later_of(others, night, last))
+    return min(later, key=lambda each: (not each.full, each.time_us), default=None)
+
+
+def _later_of(others: list[Load], night: str, last: Load | None) -> list[Load]:
+    """Those that may be later, since the `last` of the night's series. The newest come first.
 
     There is none once the loads have shown that the two series are numbered apart.
     """
-    own = night_names.spelling(night)
-
-    def counts(load: Load) -> bool:
-        """Its own series' additions come in any order, and an export may follow its own parts."""
-        return load.op == "replace" or not (
-            night_names.spelling(load.id) == own or load.id.startswith(night)
-        )
-
-    latest = islice(reversed(ledger.committed.values()), RECENT_LOADS)
-    nights = [each for each in latest if each.rows and _is_night(each) and counts(each)]
-    others = list(takewhile(lambda each: night_names.spelling(each.id) != own, nights))
-    last, *before = [each.id for each in nights[len(others) :]] or [""]
+    since = [each for each in others if not last or each.time_us > last.time_us]
     later: list[Load] = []
     passed: list[Load] = []
-    for each in others:
+    for each in since:
         if not night_names.may_follow(each.id, night):
             passed.append(each)
         elif not _is_followed(each, passed):
             later.append(each)
-    newest = {tuple(night_names.spelling(each)): each for each in reversed(before) if later}
-    newest.pop(tuple(own), None)
-    if not later or any(night_names.may_follow(each, last) for each in newest.values()):
-        return None
+    if not (later and last):
+        return later
+    before = {tuple(night_names.spelling(e.id)): e.id for e in reversed(others[len(since) :])}
+    if any(night_names.may_follow(each, last.id) for each in before.values()):
+        return []
+    if before and since[-1].op == "add":  # an addition may be late, or share the last one's number
+        return later
     # In one numbering, the other series would have gone on from above the last night's number.
-    has_own_numbers = last and night_names.compare(last, others[-1].id) is None
-    if has_own_numbers and not night_names.may_follow(others[-1].id, last):
-        return None
-    return later[-1]
+    has_own_numbers = night_names.compare(last.id, since[-1].id) is None
+    return [] if has_own_numbers and not night_names.may_follow(since[-1].id, last.id) else later
 
 
 def _is_mistyped(ledger: Ledger, load: Load) -> bool:
@@ -210,7 +220,7 @@ def _later_night(ledger: Ledger, night: str) -> Load | None:
             continue
         if ahead <= 0:
             passed.append(load)
-        elif night_names.days_in(night) or not _is_followed(load, passed):
+        elif not (night_names.is_higher_week(night, load.id) and _is_followed(load, passed)):
             return load
         if load.op == "replace":
             if night_names.days_in(night):

@@ -104,6 +104,12 @@ def is_between(night: str, first: str, last: str) -> bool:
     return sum(a < b for step in steps for _, a, b in _differences(*step)[:1]) == 2
 
 
+def is_higher_week(night: str, other: str) -> bool:
+    """If so, the other can be ahead only as a week of the next year."""
+    own, its = _week(_parts(night)), _week(_parts(other))
+    return own is not None and its is not None and own > its and not days_in(night)
+
+
 def _week(parts: list[_Part]) -> int | None:
     """Its first number, if that can be a week of a year."""
     for before, part in pairwise([_Part(""), *parts]):

@@ -31,7 +31,7 @@ async def recall(
     )
     others = await _corrected(ledger, parts, noted) if request.correct else []
     if request.full:
-        others += await _dead(ledger, request, parts, noted)
+        others += await _dead(ledger, parts, noted)
     new = (part for name, part in parts.items() if request.full and name not in ledger.committed)
     full = {part.day: overlaps.name_of(request.id, part.content) for part in new}
     possible = list(overlaps.possible(ledger, full, reversed(ledger.receipts.values())))
@@ -54,17 +54,13 @@ async def _corrected(ledger: Ledger, parts: Parts, noted: Noted) -> list[Load]:
     return [load for note, load in loads.items() if note in found]
 
 
-async def _dead(
-    ledger: Ledger, request: LoadRequest | HistoryRequest, parts: Parts, noted: Noted
-) -> list[Load]:
-    """Runs that were open at the backup, but cannot be the one that committed."""
+async def _dead(ledger: Ledger, parts: Parts, noted: Noted) -> list[Load]:
+    """Runs that were open at the backup, and were then dropped."""
     lines = {(part.day, part.content) for part in parts.values()}
-    as_of = request.as_of if isinstance(request, LoadRequest) else None
-    others, doubtful = [], []
-    for load, since_us in ledger.interrupted:
-        if as_of and load.as_of and as_of != load.as_of:
-            others.append(load)
-        elif (load.day, load.content) in lines and ledger.writers_of(load.day).last_us >= since_us:
-            doubtful.append(load)
+    doubtful = [
+        load
+        for load, since_us in ledger.interrupted
+        if (load.day, load.content) in lines and ledger.writers_of(load.day).last_us >= since_us
+    ]
     found = await noted([death_of(load.ticket) for load in doubtful], FOREVER_US)
-    return [*others, *(load for load in doubtful if death_of(load.ticket) in found)]
+    return [load for load in doubtful if death_of(load.ticket) in found]
