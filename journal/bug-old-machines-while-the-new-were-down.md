@@ -12,3 +12,10 @@ My first version also refused after `site restore --in-place` at the old machine
 **Cost.** A site that really has lost its past, has declared no restore, and is cut off between those two messages, answers erasures and replayed loads with exit code 75 until it is in contact again. It still saves them.
 
 **Test.** `test_old_machines_acknowledge_no_erasure_while_the_new_ones_are_down` in `tests/backup/test_replaced.py`.
+
+## They also left a view that stopped all jobs
+
+The same test found that such machines traded their view of the members under the new epoch. The other sites then ignored all later views of the real machines, so every job exited with 75 after the next `site retire`.
+A view now carries a new epoch only once a site has accepted that. This costs nothing, but does not repair a site that already holds such a view.
+
+**Test.** `test_old_machines_leave_no_view_that_outranks_the_new_ones`, in the same file.

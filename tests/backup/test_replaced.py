@@ -15,6 +15,7 @@ from farspan.client.versions import VersionsClient
 from farspan.errors import NotReady, Unavailable
 from farspan.jobs import history_sync
 from farspan.jobs.history_sync import HistorySync
+from farspan.jobs.membership_sync import SHOW
 from farspan.jobs.site import SiteServices
 from farspan.rows.batch import Batch
 from tests.backup.staged import backups, resume, wipe
@@ -167,6 +168,23 @@ async def test_old_machines_acknowledge_no_erasure_while_the_new_ones_are_down(
         )
         with pytest.raises(Unavailable):
             await Blocking(RowsClient(old.connect(retry_s=0))).erase("d", ["first"])
+
+
+@on_stage()
+async def test_old_machines_leave_no_view_that_outranks_the_new_ones(stage, store, by_snapshot):  # noqa: F811
+    await backups(stage, "b").back_up(store)
+    async with old_machines(stage) as old:
+        await wipe(stage, "b")
+        await backups(stage, "b").restore(store)
+        await resume(stage, "b")
+        epoch = stage.table("b").history.epoch
+        await stage.stop("b")
+        await old.restart(*old.nodes)
+        sites = [each.jobs.site for each in old.services.values()]
+        await eventually(lambda: all(site.state.history.open_loss() for site in sites))
+        while await sites[0].ask_leader(SHOW, ["a"]):
+            await asyncio.sleep(0.1)
+    assert stage.table("a").membership.heard["b"].revision.epoch <= epoch
 
 
 @asynccontextmanager

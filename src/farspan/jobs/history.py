@@ -104,11 +104,12 @@ class History(Struct):
             for losses, unsure in sites
         )
 
-    def is_unconfirmed(self, peers: list[str], since_us: int) -> bool:
-        """Whether a site has shown it a loss since then, and none has called it back yet."""
+    def proven_epoch(self, peers: list[str], since_us: int) -> int:
+        """If a site has shown it a loss since then, the new one counts once any has called back."""
         shown = (x for x in self.losses if x.witness != x.site and x.found_us > since_us)
-        epochs = (self.told_to(peer).confirmed.epoch for peer in peers)
-        return any(not x.settlement for x in shown) and max(epochs, default=self.epoch) < self.epoch
+        if all(x.settlement for x in shown):
+            return self.epoch
+        return max((self.told_to(peer).confirmed.epoch for peer in peers), default=self.epoch)
 
     def gaps(self) -> list[tuple[int, int]]:
         """The stretches of time whose records the site has lost. Several sites may report each."""

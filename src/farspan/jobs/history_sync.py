@@ -106,8 +106,8 @@ class HistorySync:
         return site.host.log.restoring.state.attempt == REPLACED
 
     def _has_verdict(self) -> bool:
-        site, history = self._site, self._site.state.history
-        return site.host.log.frozen or not history.is_unconfirmed(site.peers, site.declared_us())
+        site = self._site
+        return site.host.log.frozen or site.proven_epoch() == site.state.history.epoch
 
     def _was_just_answered(self) -> bool:
         since_s = self._now_s() - ANSWER_LASTS_S

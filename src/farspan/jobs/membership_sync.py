@@ -40,7 +40,7 @@ class MembershipSync:
             changes=state.membership.changes,
             consents=state.membership.consents,
             closings={drop_key(each.dataset): each.id for each in self._site.own_closings()},
-            revision=Mark(state.history.epoch, state.membership.revised_us),
+            revision=Mark(self._site.proven_epoch(), state.membership.revised_us),
             first_versions=dict(state.first_versions),
             first_generations=self._site.rows.first_generations(),
             deleted_models=dict(state.deleted_ids),

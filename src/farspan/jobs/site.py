@@ -125,6 +125,10 @@ class SiteServices:
             return FOREVER_US
         return max(loss.since_us, min(history.restored_us or loss.found_us, self.started()[0]))
 
+    def proven_epoch(self) -> int:
+        """Below the history's while these machines may be ones that a restore has replaced."""
+        return self.state.history.proven_epoch(self.peers, self.declared_us())
+
     def check_has_heard(self) -> None:
         """Before an admin's choice: raise NotReady while one that was lost could outweigh it."""
         state = self.state
