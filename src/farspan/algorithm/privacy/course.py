@@ -88,6 +88,7 @@ class Course:
         self._noise_cost = 0.0  # by the last pass
         self._is_clear = False  # as by `_may_leap`, after the last pass
         self._early_pass = 0.0  # the most for each pass before a second forecast, if one comes
+        self._withheld = 0.0  # from a night's first pass
         worth = max(self.job.settings.loss / 2, _WORTH * self.before)
         self.watch = Watch(strips, self.probes, parent, worth)
         if parent and parent.loud and self.before > _LOUD:
@@ -116,6 +117,8 @@ class Course:
                 more = min(max(wanted - look, 0), _LOOK_FIRST * min(left, ENOUGH))
                 look, left = look + more, max(min(left, self.spare - more), left - more)
                 self.reserve += more
+            self._withheld = self._for_surprises(left)
+            left -= self._withheld
             found = await self.passes(start, self.pace(left, left), False)
         else:
             left, loud = left - _SEARCH * usual, strips.loud
@@ -133,6 +136,18 @@ class Course:
             found = await self.watch.taken_in(found.floored(strips), best, self.spare)
             found, measured = await self._refined(found, look)
         return found, checked
+
+    def _for_surprises(self, exposure: float) -> float:
+        """What a night's pass leaves of that, so that a usual night's exposure is still spare.
+
+        A pass is averaged with those of other nights, while searches and checks have only their
+        own. What they do not use stays in the budget, and is spare in later nights.
+        """
+        usual = self.outlet.usual
+        least = max(self.outlet.share(1, ENOUGH), _LEAST_LEFT * usual)
+        if not self._has_same_items:  # so the pass has much to learn
+            least = max(least, exposure / 2)
+        return max(min(exposure + usual - self.spare, exposure - least), 0)
 
     async def _refined(self, found: Estimate, look: float) -> tuple[Estimate, Price]:
         """After further passes and a closer look, on spare exposure."""
@@ -253,7 +268,7 @@ class Course:
         """With the best directions first. `boost` is a factor on the usual exposure."""
         strips, outlet, items, crowds = self.strips, self.outlet, np.zeros(0), np.zeros(0)
         strips.source.begin("price")
-        is_quiet = outlet.planned < outlet.usual + QUIET
+        is_quiet = outlet.planned + self._withheld < outlet.usual + QUIET
         found = await gram.ritz(strips, old.frame, strips.m, boost * self._usual(_RITZ))
         if not self.warm and strips.m < self.job.columns:
             old, found, items = await self._with_wide_items(old, found)
@@ -274,7 +289,8 @@ class Course:
         end = 0.999 * outlet.most - exposure - search.share(strips)  # of all other releases
         ceiling = found.values[strips.k :].max(initial=0) if has_wide else math.inf  # of the spares
         left, audible = end - outlet.planned, search.audible_rows(strips)
-        hidden, long_rows = await self.watch.rivals(new.frame, left, ceiling, audible)
+        saved = min(self._withheld, left)
+        hidden, long_rows = await self.watch.rivals(new.frame, left, saved, ceiling, audible)
         rivals = [hidden, items, crowds + outside.level]
         if has_wide:  # the variances' caps may have cut a spare
             rivals.append(found.values[strips.k :])

@@ -139,10 +139,14 @@ class Room:
         value = float(self._values.min()) + gain(self._values, crowds.rivals) + lacking
         return value * (value > self._level + self._harmless)
 
-    def is_worth_measuring(self, suspected: float, spare: float) -> bool:
-        """Whether a hidden or `suspected` crowd matters, and the job can afford to rule it out."""
+    def is_worth_measuring(self, suspected: float, spare: float, saved: float) -> bool:
+        """Whether a hidden or `suspected` crowd matters, and the job can afford to rule it out.
+
+        That may take a part of what was `spare`, or all that its pass `saved` to avert a refusal.
+        """
         matters = max(suspected, self._blind) > self._harmless and self._ordinary < 1
-        return matters and min(2 * self._needed(), self._most_exposure) <= _SPARE * spare
+        most = max(_SPARE * spare, saved * self._may_refuse(self.most()))
+        return matters and min(2 * self._needed(), self._most_exposure) <= most
 
     async def crowds(
         self, suspected: float, spare: float, ceiling: float
@@ -164,7 +168,7 @@ class Room:
             first = max(left, first / 2)
         gram, noise = await self._released(share, first)
         rivals = self._rivals(gram, noise, ceiling, limit)
-        is_sparing &= gain(self._values, rivals[:1]) < MAX_PRIVACY_COST / 2 * self._values.sum()
+        is_sparing &= not self._may_refuse(rivals[0])
         if is_sparing and self._likely(gram, noise) < _HINT * self._harmless:
             return None, max(unseen, float(rivals[0]))
         if (second := full - first) > 0 and rivals[0] > self._level + self._harmless:
@@ -175,6 +179,10 @@ class Room:
         is_new = suspected > self._harmless and self._strips.job.layout.inherited > 0
         lacking = await self._lacking(gram, noise, is_new, end - outlet.planned)
         return Crowds(self._values, rivals, lacking), unseen
+
+    def _may_refuse(self, rival: float) -> bool:
+        """Whether a direction of that value would cost half of the default limit."""
+        return bool(rival - self._values.min() >= MAX_PRIVACY_COST / 2 * self._values.sum())
 
     async def _released(self, share: float, exposure: float) -> tuple[Array, float]:
         """The Gram matrix of the `_long_rows`, and the deviation of its noise off the diagonal."""

@@ -56,6 +56,9 @@ _FORECAST_SHARE = 0.158  # of a first job's usual exposure, and under a twentiet
 _ONE_EARLY = 2 / 3  # of what is left of that: the most for one release before the first forecast
 _ONE_LATE = 0.95  # the same, of what is left beside an exposure that is kept back
 _AMPLE = 4  # times an exposure: a spare one that is unlikely to be spent down to that
+# A site's `Source.snapshot` holds the whole fingerprint of its arithmetic, so other code has other
+# noise. Only a rehearsal, whose secrets anyone can work out, keeps its noise in later releases.
+_LABEL = "19"
 _ANSWERS = {
     "fill": "idf",
     "moments": "mean",
@@ -138,8 +141,7 @@ class Outlet:
         model = job.model.k, job.model.weighting, float(job.model.row_bound or 0), job.columns
         start = parent and (job.parent_version, parent.explained_variance)
         facts = packed((settings, model, start, job.allowance, site.sites, job.policy))
-        version = source.arithmetic.partition("-")[0]
-        secret = job.secret.derive(facts, version, source.snapshot, digest)
+        secret = job.secret.derive(facts, _LABEL, source.snapshot, digest)
         counting = _COUNT_SHARE * (job.allowance.usual_mu_squared or 0)
         if counting:
             await source.pay(secret.derive("rows", "paid").secret, 0.0, counting)

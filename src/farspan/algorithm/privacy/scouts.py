@@ -177,11 +177,12 @@ class Watch:
             self.kept = self.sight.now
 
     async def rivals(
-        self, frame: Frame, spare: float, ceiling: float, audible: float
+        self, frame: Frame, spare: float, saved: float, ceiling: float, audible: float
     ) -> tuple[Array, crowd.Crowds | None]:
         """The most that some directions outside a result have, and any `Room.crowds`.
 
         Trends in the `audible` number of rows or more are `sought` instead.
+        `saved` is the part of the `spare` exposure that a night's pass has given up.
         """
         if self._strips.m == self._strips.job.columns:
             return np.zeros(0), None
@@ -193,7 +194,7 @@ class Watch:
         self._is_priced = len(self.sought) < len(strong)
         for trends in self._risen_trends, lost:
             hidden = np.maximum(hidden, ranked(a.most for a in trends if a.all_rows < audible))
-        if spare <= 0 or not room.is_worth_measuring(self._suspected(), self._spare):
+        if spare <= 0 or not room.is_worth_measuring(self._suspected(), self._spare, saved):
             self.unseen = max(room.most(), float(self.sight.standing[0]))
             if (
                 is_night

@@ -1,14 +1,6 @@
-# Nights without spare exposure, and an attempt on three low costs
+# An attempt on three low costs
 
-None of the changes below is in the source. They need a new arithmetic `VERSION`, which redraws all private noise. With the changes and that redraw, 13 of the about 700 tests that ran failed. Those failures were not diagnosed.
-
-## Good nights are refused
-
-**How it shows.** `benchmarks/realistic_nights.py counts --seed 1601` has 5 good nights refused on real nodes, and 9 in one process.
-
-**Cause.** A night of a 30-day window has a usual exposure of 0.177, but a quiet one spends 0.237. Its pass takes 0.092, while the fresh search, the hidden parts and the closer look come out of the spare exposure. After a cold job that spent 4.0, that is gone by the tenth night. The measurement of crowds needs only 0.002 to 0.009, but is then skipped, and `unseen_cost` rises to 4 to 9% for a true miss that is mostly 0.16%. Later nights inherit the raised cost.
-
-**Attempt.** In `Course.run`, a night's pass gave up exposure until one usual night's was spare. It kept at least 0.015 and a tenth of the usual exposure, or half of its own if the catalogue had changed. Crowds were also measured whenever that could avert a refusal, and further passes needed less spare exposure. Five sequences in one process then had no refusal in the nights that were read: four of `counts`, on three seeds, and one of `crowded`. Three of them began with no spare exposure. The worst night missed 0.34%. This was not run on `thin` or on real nodes.
+None of the changes below is in the source. They were tried together with an early form of [the fix for nights without spare exposure](bug-nights-without-spare-exposure.md), and with a redraw of all noise. Then 13 of about 700 tests failed, and those failures were not diagnosed. [Another draw alone](bug-tests-followed-the-cpu.md) fails about as many.
 
 ## Costs that are too low
 

@@ -1,16 +1,14 @@
-"""Good nights are refused once a window's spare exposure is used up. The README lists this."""
+"""Good nights commit although the spare exposure of their window is used up."""
 
 import pytest
 import scipy.sparse as sp
 
 from farspan.specs import MAX_PRIVACY_COST, Allowance
-from tests.known.test_overstated_costs import known
 from tests.privacy import trials
 from tests.privacy.test_figures import private
 from tests.privacy.test_scouts import HIGH_BOUND, K, beside_a_high_bound
 
 
-@known("the pass takes the exposure that the measurement of crowds needs")
 def test_a_quiet_night_of_a_30_day_window_commits_without_spare_exposure():
     sites = [sp.vstack([x] * 3, "csr") for x in beside_a_high_bound()[0]]
     parent = private(sites, K, row_bound=HIGH_BOUND)
