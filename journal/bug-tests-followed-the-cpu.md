@@ -8,7 +8,7 @@
 
 **Fix.** `tests/conftest.py` pins the kernel as a node does. No limit or seed changed. It costs the product nothing.
 
-**What stays open.** This makes the tests repeatable, but the other draw was a fair one, so its failures are real. They include these:
+**What stays open.** This makes the tests repeatable, but the other draw was a fair one, so its failures are real. `tests/known/test_other_draws.py` shows the first two kinds under the pinned kernel. The failures include these:
 
 | test in `tests/privacy` | result with the SkylakeX kernel |
 | --- | --- |
