@@ -147,7 +147,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Nights kept a row bound, a centre and a lookout that no longer fitted](bug-nights-kept-a-stale-scale.md)
 - [Nights priced trends that were not there](bug-trends-that-were-not-there.md)
 - [Dear jobs published variances that were under their own noise](bug-variances-under-their-noise.md)
-- [Nights without spare exposure, and an attempt on three low costs](nights-without-spare-exposure.md)
+- [Good nights were refused once their spare exposure was gone](bug-nights-without-spare-exposure.md)
+- [An attempt on three low costs](three-low-costs.md)
 - [A fresh search in every private job](fresh-search.md)
 - [Should an erased row fade from the loadings as fast as from the means?](fading-loadings.md)
 
