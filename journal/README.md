@@ -441,6 +441,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Replaced machines believe a site that has missed the restore](bug-old-machines-asked-the-wrong-site.md)
 - [Replaced machines acknowledged changes while the new ones were down](bug-old-machines-while-the-new-were-down.md)
 - [Idle replaced machines never learnt of their fate](bug-idle-old-machines.md)
+- [A paused node's restore froze a site that had resumed](bug-a-stale-restore-froze-the-site.md)
 - [The cut ids of 0.9.0 brought erased users back after an upgrade](bug-cut-ids-after-an-upgrade.md)
 - [A restore still shortened a job's exposure, or called a total complete](bug-exposure-by-the-witness-s-books.md)
 - [A site that was behind took a restored site's "latest" back](bug-a-lagging-site-took-latest-back.md)

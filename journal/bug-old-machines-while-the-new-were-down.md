@@ -8,6 +8,7 @@
 
 **Fix.** Silence is no longer enough once another site has shown a loss. Changes are acknowledged again when any site has accepted the new epoch, which it does only after calling back.
 My first version also refused after `site restore --in-place` at the old machines, which an earlier test caught. A declared restore is the operator's word, and now ends the doubt.
+My second ignored a loss that the old machines had found by themselves, from the store's newest backup. A later test showed that, and every open loss now counts.
 
 **Cost.** A site that really has lost its past, has declared no restore, and is cut off between those two messages, answers erasures and replayed loads with exit code 75 until it is in contact again. It still saves them.
 

@@ -14,6 +14,7 @@ from farspan.client.rows import RowsClient
 from farspan.client.versions import VersionsClient
 from farspan.errors import NotReady, Unavailable
 from farspan.jobs import history_sync
+from farspan.jobs.history import History, Mark, Remembered
 from farspan.jobs.history_sync import HistorySync
 from farspan.jobs.membership_sync import SHOW
 from farspan.jobs.site import SiteServices
@@ -221,3 +222,12 @@ async def test_idle_old_machines_add_no_backup(stage, store, monkeypatch, by_sna
     async with idle_old_machines(stage, store, monkeypatch) as old:
         with pytest.raises((NotReady, Unavailable), match="on other machines"):
             await Blocking(BackupsClient(old.connect(retry_s=3))).back_up(store)
+
+
+def test_a_loss_that_a_backup_has_shown_proves_no_epoch_either():
+    history = History()
+    history.offer("a", 10)
+    history.note_restore("b", backup_us=5, time_us=20)
+    history.check("b", "a", Remembered(Mark(2, 15)), 30)
+    assert (history.epoch, history.proven_epoch(["a"], since_us=0)) == (3, 0)
+    assert history.proven_epoch(["a"], since_us=20) == 3

@@ -95,6 +95,23 @@ async def test_idle_old_machines_serve_no_latest(stage, store, monkeypatch, by_s
     assert not served
 
 
+@known("the highest number shows no rollback, and one site's answer is then enough")
+@on_stage(keep_versions=10)
+async def test_a_restored_site_serves_no_version_that_was_rolled_back(stage):
+    for job in "12":
+        await commit_and_close(stage, job)
+    await stage.back_up("b")
+    await stage.stop("c")
+    await stage.versions["b"].roll_back("m")
+    await eventually(lambda: stage.services("a").versions.latest("m") == 1)
+    await stage.stop("a")
+    await stage.lose("b")
+    await stage.start("c")
+    await eventually(lambda: list(stage.table("b").unasked) == ["a"])
+    with suppress(NotReady):
+        assert (await stage.versions["b"].open("m", wait_s=20)).manifest.version == 1
+
+
 @known("the absent site may yet refuse, and every row must then be there")
 @on_stage()
 async def test_a_deletion_that_waits_for_a_site_frees_the_disks(stage):

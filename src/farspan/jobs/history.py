@@ -105,9 +105,8 @@ class History(Struct):
         )
 
     def proven_epoch(self, peers: list[str], since_us: int) -> int:
-        """If a site has shown it a loss since then, the new one counts once any has called back."""
-        shown = (x for x in self.losses if x.witness != x.site and x.found_us > since_us)
-        if all(x.settlement for x in shown):
+        """With an open loss found since then, a new epoch counts once a site has called back."""
+        if all(x.settlement or x.dataset or x.found_us <= since_us for x in self.losses):
             return self.epoch
         return max((self.told_to(peer).confirmed.epoch for peer in peers), default=self.epoch)
 
