@@ -16,6 +16,8 @@
 **Two mistakes.** I first let a night in between excuse any name that seemed ahead. An independent test showed that a late
 addition `day-365` then let `day-001` replace `day-003`. Within one series, the rule now holds only for a higher week.
 The same test showed that one series' additions passed for proof that all were numbered apart, so each is now judged alone.
+Counting additions then refused more nights that were in order. So a counter is no longer compared with a week or a time
+of day, and names from before a turn excuse each other. A series that goes round can still need `--any-day` again.
 
 **Test.** The last four in `tests/inputs/test_nightly.py`.
 

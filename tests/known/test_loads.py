@@ -87,6 +87,13 @@ def test_a_late_second_full_night_drops_no_addition(site, tmp_path):
         run_nights(site, tmp_path, "full-14!")
 
 
+@known("the series may as well share their numbers by now", raises=Conflict)
+def test_two_series_need_any_day_only_once_though_one_goes_round(site, tmp_path):
+    site.declare()
+    run_nights(site, tmp_path, "delta-day-365+ ~full-2! delta-day-001+ full-3!")
+    run_nights(site, tmp_path, "delta-day-009+ full-4!")
+
+
 @known("a load without rows leaves no sign that its date was plausible")
 def test_a_late_addition_does_not_follow_a_full_night_of_erased_users(site, tmp_path):
     site.declare()

@@ -188,10 +188,8 @@ def _later_of(others: list[Load], night: str, last: Load | None) -> list[Load]:
     later: list[Load] = []
     passed: list[Load] = []
     for each in since:
-        if not night_names.may_follow(each.id, night):
-            passed.append(each)
-        elif not _is_followed(each, passed):
-            later.append(each)
+        is_later = night_names.may_follow(each.id, night) and not _is_followed(each, passed)
+        (later if is_later else passed).append(each)
     if not (later and last):
         return later
     before = {tuple(night_names.spelling(e.id)): e.id for e in reversed(others[len(since) :])}

@@ -79,8 +79,10 @@ def may_follow(other: str, night: str) -> bool:
     if rest != other and len(own) < len(its) and own == its[: len(own)]:
         is_time = re.search(r"(?i)\d(\d|[-_.]?[ap]m)", rest) or its[len(own)].kind == TIME
         return not is_time  # the day's last export may follow those of its hours
+    if days_in(night) or days_in(other) or (_week(own) is None) != (_week(its) is None):
+        return False  # their numbers count other things
     own, its = ([part for part in each if part.kind in _TURNS] for each in (own, its))
-    if [part.kind for part in own] != [part.kind for part in its] or days_in(night):
+    if [part.kind for part in own] != [part.kind for part in its]:
         return False
     first = _differences(own, its)[:1]
     return any(a < b and (b, a) not in _TURNS[kind] for kind, a, b in first)
