@@ -212,6 +212,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Two mistakes that no site can recognise](what-no-load-can-tell.md)
 - [A late night passed for the next cycle's, and a morning for a late night](bug-late-night-passed-for-the-next-cycle.md)
 - [A late night of another series replaced newer rows, or counted twice](bug-late-night-of-another-series.md)
+- [A late Monday replaced the end of its own week](bug-late-monday-of-the-same-week.md)
 - [Nights among additions were refused in order, and taken when late](bug-nights-among-additions.md)
 - [Three faults of nights without files](bug-three-faults-of-empty-nights.md)
 - [A renewed job lacked a correction that came as it made its cut](bug-correction-between-seal-and-cut.md)

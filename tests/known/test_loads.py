@@ -87,6 +87,14 @@ def test_a_late_second_full_night_drops_no_addition(site, tmp_path):
         run_nights(site, tmp_path, "full-14!")
 
 
+@known("only the last night is compared, and a week may begin on Sunday")
+def test_a_late_monday_does_not_replace_the_end_of_its_own_week(site, tmp_path):
+    site.declare()
+    run_nights(site, tmp_path, "w01-sun w02-wed w02-sat w02-sun")
+    with pytest.raises(Conflict):
+        run_nights(site, tmp_path, "w02-mon!")
+
+
 @known("the series may as well share their numbers by now", raises=Conflict)
 def test_two_series_need_any_day_only_once_though_one_goes_round(site, tmp_path):
     site.declare()
