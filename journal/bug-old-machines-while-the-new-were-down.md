@@ -20,3 +20,9 @@ The same test found that such machines traded their view of the members under th
 A view now carries a new epoch only once a site has accepted that. This costs nothing, but does not repair a site that already holds such a view.
 
 **Test.** `test_old_machines_leave_no_view_that_outranks_the_new_ones`, in the same file.
+
+## They could also resume
+
+A later test followed the advice of their status, and ran `site resume` there. That settled the loss, and so ended the doubt. It now exits with 75 until a site has accepted the epoch.
+
+**Test.** `test_old_machines_do_not_resume_while_the_new_ones_are_down`.

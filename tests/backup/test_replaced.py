@@ -9,11 +9,14 @@ import pytest
 from msgspec.structs import replace
 
 from farspan import Client
+from farspan.backup.pruning import Pruning
 from farspan.client.backups import BackupsClient
+from farspan.client.operator import OperatorClient
 from farspan.client.rows import RowsClient
 from farspan.client.versions import VersionsClient
 from farspan.errors import NotReady, Unavailable
 from farspan.jobs import history_sync
+from farspan.jobs.api import Resume
 from farspan.jobs.history import History, Mark, Remembered
 from farspan.jobs.history_sync import HistorySync
 from farspan.jobs.membership_sync import SHOW
@@ -188,6 +191,22 @@ async def test_old_machines_leave_no_view_that_outranks_the_new_ones(stage, stor
     assert stage.table("a").membership.heard["b"].revision.epoch <= epoch
 
 
+@on_stage()
+async def test_old_machines_do_not_resume_while_the_new_ones_are_down(stage, store, by_snapshot):  # noqa: F811
+    await backups(stage, "b").back_up(store)
+    async with old_machines(stage) as old:
+        await wipe(stage, "b")
+        await backups(stage, "b").restore(store)
+        await resume(stage, "b")
+        await stage.stop("b")
+        await old.restart(*old.nodes)
+        sites = [each.jobs.site for each in old.services.values()]
+        await eventually(lambda: all(s.state.history.open_loss() for s in sites))
+        await eventually(lambda: not any(s.state.unasked for s in sites))
+        with pytest.raises(NotReady):
+            await Blocking(OperatorClient(old.connect())).resume(Resume(rows="reloaded"))
+
+
 @asynccontextmanager
 async def idle_old_machines(stage, store, monkeypatch):
     """They run on through the restore, and have told the other sites all that they have."""
@@ -222,6 +241,21 @@ async def test_idle_old_machines_add_no_backup(stage, store, monkeypatch, by_sna
     async with idle_old_machines(stage, store, monkeypatch) as old:
         with pytest.raises((NotReady, Unavailable), match="on other machines"):
             await Blocking(BackupsClient(old.connect(retry_s=3))).back_up(store)
+
+
+@on_stage()
+async def test_idle_old_machines_prune_no_backup(stage, store, monkeypatch, by_snapshot):  # noqa: F811
+    async def note_pruning(*_):
+        pruned.append(True)
+        return []
+
+    pruned = []
+    async with idle_old_machines(stage, store, monkeypatch) as old:
+        monkeypatch.setattr(Pruning, "due", lambda *_: asyncio.sleep(0, True))
+        monkeypatch.setattr(Pruning, "prune", note_pruning)
+        with pytest.raises((NotReady, Unavailable), match="on other machines"):
+            await Blocking(BackupsClient(old.connect(retry_s=3))).back_up(store)
+    assert not pruned
 
 
 def test_a_loss_that_a_backup_has_shown_proves_no_epoch_either():

@@ -75,6 +75,7 @@ class Making:
             unsettled = site.services.state.history.open_loss() is not None
             whole = newest and sound == newest.files
             if whole and not unsettled and await self._pruning.due(names, time_us):
+                await self._announce(snapshot.entry.time_us)
                 await self._make_room(snapshot, time_us)
             readers = await self._readers()
             body = await first_of(self._upload(snapshot), self._yield_to_erasures(snapshot))
@@ -98,8 +99,7 @@ class Making:
         manifest = Manifest.of(
             next_name(names, await self._pruning.dated(time_us)), head, body, key
         )
-        await site.table.propose(NoteBackup(self._secret, begun_us=body.time_us))
-        await site.services.rows.check_not_replaced()  # idle machines would never have asked
+        await self._announce(body.time_us)
         await self._run(self._write_manifest, manifest)
         await site.table.propose(NoteBackup(self._secret, time_us))
         self._progress.phase = "pruning"
@@ -111,6 +111,11 @@ class Making:
             pruned=self._pruning.pruned,
             notes=self._pruning.notes,
         )
+
+    async def _announce(self, log_us: int) -> None:
+        """Before the store's manifests change. Idle machines so learn if they were replaced."""
+        await self._site.table.propose(NoteBackup(self._secret, begun_us=log_us))
+        await self._site.services.rows.check_not_replaced()
 
     async def _readers(self) -> dict[bytes, str]:
         """By public key, who can open the backup. It also proves that the nodes share the store."""

@@ -20,6 +20,7 @@ from farspan.concurrency import first_of
 from farspan.errors import BadInput, FarspanError, Unavailable
 from farspan.jobs.restores import declare_in_place
 from farspan.jobs.site import SiteServices
+from farspan.sitelog.requests import on_duty
 from farspan.transport import attempts
 from farspan.transport.api import Failure, Method
 from farspan.transport.http import json_response, path_name, read_json
@@ -127,7 +128,7 @@ class BackupService:
             )
 
         try:
-            with attempts.serving(None):  # it outlives the client's request
+            with attempts.serving(None), on_duty(term):  # it outlives the client's request
                 progress.report = await first_of(_persistently(attempt), watch())
         except FarspanError as error:
             if deposed():

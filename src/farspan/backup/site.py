@@ -37,7 +37,7 @@ class NoteBackup(Struct, tag="Draw"):
 
     secret: bytes
     time_us: int = 0
-    begun_us: int = 0  # just before a manifest is written
+    begun_us: int = 0  # just before the store is pruned to make room, or a manifest is written
 
 
 class DeclareInPlace(Struct, tag=True):
@@ -63,7 +63,7 @@ class Site:
         self.folder_version = folder_version
         self.table = host.log.table(TABLE, Backups, NoteBackup | DeclareInPlace, Backups(), _apply)
         services.declared_us = lambda: self.table.state.restored_us
-        host.log.confirmed.append(lambda: self.table.state.begun_us[-1:])
+        host.log.confirmed.append(lambda: self.table.state.begun_us[-2:])
         self.pins = Pins(host, services.rows, services.versions)
         self.transfer = Transfer(host, services.rows, services.versions)
 

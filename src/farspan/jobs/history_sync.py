@@ -98,16 +98,9 @@ class HistorySync:
         if not self._was_just_answered():
             await site.host.log.sync()
             await site.until(self._has_tried, REACH_TIMEOUT_S)
-        if not await site.until(self._has_verdict, REACH_TIMEOUT_S):
-            raise Unavailable(
-                f"site {site.name} has lost its past, and no other site has yet confirmed that "
-                "these are its current machines"
-            )
+        if not await site.until(lambda: site.host.log.frozen or site.is_proven(), REACH_TIMEOUT_S):
+            raise Unavailable(site.unproven)
         return site.host.log.restoring.state.attempt == REPLACED
-
-    def _has_verdict(self) -> bool:
-        site = self._site
-        return site.host.log.frozen or site.proven_epoch() == site.state.history.epoch
 
     def _was_just_answered(self) -> bool:
         since_s = self._now_s() - ANSWER_LASTS_S

@@ -129,6 +129,16 @@ class SiteServices:
         """Below the history's while these machines may be ones that a restore has replaced."""
         return self.state.history.proven_epoch(self.peers, self.declared_us())
 
+    def is_proven(self) -> bool:
+        return self.proven_epoch() == self.state.history.epoch
+
+    @property
+    def unproven(self) -> str:
+        return (
+            f"site {self.name} has lost its past, and no other site has yet confirmed that these "
+            "are its current machines"
+        )
+
     def check_has_heard(self) -> None:
         """Before an admin's choice: raise NotReady while one that was lost could outweigh it."""
         state = self.state

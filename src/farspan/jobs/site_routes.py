@@ -129,10 +129,14 @@ class SiteRoutes:
 
     async def _settle(self, resume: Resume, admin: str) -> None:
         site = self._site
-        caught_up = site.host.log.until(lambda: not (site.state.unasked or self._uncopied()))
+        caught_up = site.host.log.until(
+            lambda: site.is_proven() and not (site.state.unasked or self._uncopied())
+        )
         await wait_at_most(caught_up, CATCH_UP_WAIT_S)
         last_changes_us = {d.name: site.rows.last_change_us(d.name) for d in site.rows.datasets()}
         site.state.check_caught_up()
+        if not site.is_proven():
+            raise NotReady(site.unproven)
         missing, askings = list(lost_erasures.missing(site)), site.state.askings
         if missing and not resume.accept_lost_erasures:
             raise Conflict(f"{'; '.join(each.cause for each in missing)}. {missing[0].advice}")
