@@ -1,13 +1,15 @@
 """Every site names the site that a job really waits for, and the cause."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 
 from farspan.border.messages import MessageName
 from farspan.errors import Refused, Unavailable
 from farspan.failpoints import Faults, arm
-from farspan.jobs import holdups, roll_call
+from farspan.jobs import holdups, participant, roll_call
+from farspan.jobs.decider import Decider
 from farspan.runtime.order import Progress
 from tests.jobs.stage import SITES, Adder, on_stage
 from tests.support.site import eventually
@@ -101,3 +103,22 @@ async def test_a_site_without_memory_for_the_job_is_named(stage, monkeypatch):
     await stage.submit()
     await all_say(stage, "b", "site b has no memory for it beside other")
     assert "queue" in [each.kind for each in (await stage.jobs["c"].why("j")).findings]
+
+
+@on_stage()
+async def test_a_home_that_wakes_long_after_the_deadline_still_names_the_cause(stage, monkeypatch):
+    for site in "ab":
+        await stage.rows[site].seal("d", "night")
+    await stage.submit(wait_for_seal="night", deadline_s=600)
+    await all_say(stage, "c", "site c is waiting for seal night")
+    monkeypatch.setattr(participant, "DEADLINE_GRACE_S", 60)
+    deciders = asyncio.Queue()
+    with monkeypatch.context() as asleep:
+        asleep.setattr(Decider, "_next_command", lambda self, *_: deciders.put_nowait(self))
+        arm(Faults(levels={"clock.passed_s": 6000}))
+        own_part = (await deciders.get())._participant
+        with suppress(TimeoutError):  # which wakes before the decider
+            await asyncio.wait_for(own_part._watch_deadline(), 1)
+        assert stage.table("a").job("j").outcome is None
+    with pytest.raises(Refused, match=r"waiting for site c \(.* seal night\)"):
+        await stage.wait()

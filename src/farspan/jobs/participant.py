@@ -283,8 +283,9 @@ class Participant:
         due_us = (
             await site.clocks.passed_by(self._job.accepted)
         ).us + self._job.definition.allowed_us
-        while (left_s := (due_us - site.host.steady().us) / 1e6) > -DEADLINE_GRACE_S:
-            await asyncio.sleep(min(left_s + DEADLINE_GRACE_S, 5.0))
+        while (left_s := (due_us - site.host.steady().us) / 1e6) > 0:
+            await asyncio.sleep(min(left_s, 5.0))
+        await asyncio.sleep(DEADLINE_GRACE_S)  # from now, as the machine may have been suspended
         await site.await_check()
         awaited = sorted(self.awaited())
         holdups = self.roll_call.absences() or self.holdups()
