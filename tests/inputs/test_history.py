@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from farspan import failpoints
 from farspan.client.history import ingest_any, ingest_history
 from farspan.errors import BadInput, Conflict, NotReady, Unavailable
 from farspan.inputs.days import days_of
@@ -17,6 +18,17 @@ from tests.rows.support import destroy
 
 LINES = [(f"u{n % 40}", "abc"[n % 3], n % 4 + 1, ago(n % 7)) for n in range(420)]
 KEPT = [line[:3] for line in LINES if line[3] >= ago(5)]
+
+
+@pytest.fixture(autouse=True)
+def _noon_today(monkeypatch):
+    """Midnight may have passed since the tests were collected."""
+    noon = datetime(TODAY.year, TODAY.month, TODAY.day, 12, tzinfo=UTC)
+    offset_s = (noon - datetime.now(UTC)).total_seconds()
+    failpoints.arm(failpoints.Faults(levels={"clock.offset_s": offset_s}))
+    set_loaders_day(monkeypatch, TODAY)
+    yield
+    failpoints.reset()
 
 
 def history(lines):
