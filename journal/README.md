@@ -558,6 +558,9 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [The campaign waited for a job that it had not submitted again](bug-campaign-ended-on-a-spent-budget.md)
 - [The test of streams needed a fast sender](bug-streams-test-on-a-busy-machine.md)
 - [What the fixes since 0.7.0 cost an ordinary night](what-the-fixes-cost-a-night.md)
+- [Tests of histories failed after midnight](bug-history-tests-at-midnight.md)
+- [A refusal for the deadline did not name the late site](bug-a-late-wakeup-hid-the-holdup.md)
+- [An erasure with a short deadline was late after a pause](bug-short-erasure-after-a-pause.md)
 - [A test wiped a site before its witness was back](bug-wipes-in-quick-succession.md)
 - [Six jobs of the fault campaign shared one deadline](bug-six-jobs-shared-one-deadline.md)
 
