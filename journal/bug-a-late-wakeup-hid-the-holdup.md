@@ -8,5 +8,6 @@
 When the steady clock had leapt past both, as on a suspended machine, the timer that woke first decided. One polls every 5 s and the other every 0.25 s, so the wrong one should win about once in 40.
 
 **Fix.** The two seconds count from when the site notices the deadline. A site that is cut off and wakes late therefore ends the job two seconds later.
+A first form began those seconds anew at each retry of the work. An independent test on real nodes showed that a cut-off site whose work kept failing then never ended the job. The time is now kept across retries.
 
-**Test.** `test_a_home_that_wakes_long_after_the_deadline_still_names_the_cause` in `tests/jobs/test_holdups.py` fails without the fix, with the same message. The page's test, which runs real nodes, is unchanged.
+**Test.** `test_a_home_that_wakes_long_after_the_deadline_still_names_the_cause` in `tests/jobs/test_holdups.py` fails without the fix, with the same message. The test after it fails with the first form. The page's test, which runs real nodes, is unchanged.

@@ -7,7 +7,7 @@ import pytest
 
 from farspan.border.messages import MessageName
 from farspan.errors import Refused, Unavailable
-from farspan.failpoints import Faults, arm
+from farspan.failpoints import Faults, Trap, arm
 from farspan.jobs import holdups, participant, roll_call
 from farspan.jobs.decider import Decider
 from farspan.runtime.order import Progress
@@ -122,3 +122,14 @@ async def test_a_home_that_wakes_long_after_the_deadline_still_names_the_cause(s
         assert stage.table("a").job("j").outcome is None
     with pytest.raises(Refused, match=r"waiting for site c \(.* seal night\)"):
         await stage.wait()
+
+
+@on_stage()
+async def test_a_site_whose_work_keeps_failing_ends_an_overdue_job_without_its_home(stage):
+    arm(Faults({"jobs.before_cut": Trap("raise", times=None)}))
+    await stage.submit(deadline_s=600)
+    await eventually(lambda: stage.table("c").find("j"), 60)
+    await stage.stop("a")
+    arm(Faults(levels={"clock.passed_s": 6000}))
+    await eventually(lambda: stage.table("c").job("j").outcome, 30)
+    assert "the deadline of 600 s passed" in stage.table("c").job("j").outcome.reason

@@ -61,6 +61,7 @@ class Participant:
         self._digest: str | None = None
         self._wanted_outcome: Outcome | None = None
         self._internal_errors = 0
+        self._overdue_s = 0.0  # when it saw the deadline pass, which is later after a suspension
         self.exchange: Exchange | None = None
         self._total_privacy: Guarantee | None = None
         self.needs_bytes = 0
@@ -285,7 +286,8 @@ class Participant:
         ).us + self._job.definition.allowed_us
         while (left_s := (due_us - site.host.steady().us) / 1e6) > 0:
             await asyncio.sleep(min(left_s, 5.0))
-        await asyncio.sleep(DEADLINE_GRACE_S)  # from now, as the machine may have been suspended
+        self._overdue_s = self._overdue_s or time.monotonic()
+        await asyncio.sleep(max(0.0, self._overdue_s + DEADLINE_GRACE_S - time.monotonic()))
         await site.await_check()
         awaited = sorted(self.awaited())
         holdups = self.roll_call.absences() or self.holdups()
