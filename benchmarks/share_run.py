@@ -138,7 +138,11 @@ def drive(options):
 
     def night(number):
         def commit(site):
-            return run.insist("commit", site, "--night", number, stop=run.is_late)
+            """A commit sends back the staged batches that have a copy on a node which is down."""
+            while not run.step("commit", site, "--night", number, stop=run.is_late):
+                if not run.insist("load", site, "--rest", stop=run.is_late):
+                    return False
+            return True
 
         job = "--night", number, "--job", job_of(number)
         job += "--record", options.out / f"{job_of(number)}.json"

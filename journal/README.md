@@ -60,6 +60,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Figures of releases up to 0.7.0](earlier-figures.md)
 - [One site's real share, on real machines](real-share.md)
 - [Rehearsing that share: many machines, checked](rehearsing-a-share.md)
+- [The whole share: a cold job and nights, checked](whole-share.md)
 - [Planning a job without delaying it](job-planning.md)
 - [A cost model that counts today's jobs](cost-model.md)
 - [One memory budget for jobs that run together](jobs-at-once.md)
