@@ -164,18 +164,23 @@ def _spectrum(covariance, answer, effort, rng):
 
     mix = _whitening(w, ZERO_VARIANCE)
     w, image, others = mix @ w, mix @ image, _whitening(others, ZERO_VARIANCE) @ others
-    values, vectors, unsampled_gain = _improved(covariance, w, image, others, sample, effort, rng)
-    ritz = values, vectors[: len(w)], unsampled_gain
+    values, vectors, before = _improved(covariance, w, image, others, effort, rng)
+    ritz = values, vectors[: len(w)], before[: len(w)]
     figures = ritz_figures(stated, published, sample, along, np.vdot(w, image), *ritz)
     return figures | {"residual": residuals.max(), "orthogonality": orthogonality}
 
 
-def ritz_figures(stated, published, sample, along, held, values, vectors, unsampled_gain):
+def ritz_figures(stated, published, sample, along, held, values, vectors, before):
     """The sampled components have the variances `along`, and their span has `held`.
 
-    `vectors` are the Ritz vectors' coordinates in that span.
+    `vectors` are the Ritz vectors' coordinates in that span. The top `values` were `before` until
+    the last steps. Other components gain the same share of their variance as their sampled
+    neighbours, and not the same amount, since the first may be ten times as strong as the second.
     """
     k, zero, held = len(published), ZERO_VARIANCE * along.max(), held + stated[~sample].sum()
+    shares, places = values[: len(before)] / before.clip(zero) - 1, np.flatnonzero(sample)
+    shares = np.interp(np.flatnonzero(~sample), places[: len(before)], shares.clip(0))
+    unsampled_gain = shares @ stated[~sample]
     best = np.sort(np.r_[values, stated[~sample], np.zeros(k + 1)])[::-1]
     clear = (values >= CLEAR_GAP * best[k]) & (values > zero)
     cosine = np.linalg.norm(vectors[:, clear], axis=0).min(initial=1)
@@ -193,8 +198,8 @@ def ritz_figures(stated, published, sample, along, held, values, vectors, unsamp
     }
 
 
-def _improved(covariance, w, image, others, sample, effort, rng):
-    """Ritz pairs in a space that starts with `w`, and what the `others` would gain likewise."""
+def _improved(covariance, w, image, others, effort, rng):
+    """Ritz pairs in a space that starts with `w`, and the values before its Krylov steps."""
     search = Subspace(covariance, [w, others], effort.random_steps * RANDOM_DIRECTIONS)
     search.grow(rng.standard_normal((RANDOM_DIRECTIONS, w.shape[1])), effort.random_steps)
     found = search.strongest(RANDOM_DIRECTIONS)
@@ -205,6 +210,4 @@ def _improved(covariance, w, image, others, sample, effort, rng):
     space.add(np.r_[w, found], images)
     before = space.ritz()[0]
     space.grow(images, effort.steps)
-    values, vectors = space.ritz()
-    gains, places = values[: len(w)] - before[: len(w)], np.flatnonzero(sample)[: len(w)]
-    return values, vectors, np.interp(np.flatnonzero(~sample), places, gains).sum()
+    return *space.ritz(), before

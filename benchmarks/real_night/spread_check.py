@@ -238,9 +238,8 @@ def _judge(rows, claim, sample, product, basis, z, tally):
     mix = np.linalg.inv(np.linalg.cholesky(rows.inner(basis, basis)))
     small = mix @ within @ mix.T
     values, vectors = (each[..., ::-1] for each in np.linalg.eigh(small))
-    gains = values[:PANEL] - np.linalg.eigvalsh(small[:searched, :searched])[::-1][:PANEL]
-    unsampled_gain = np.interp(np.flatnonzero(~sample), np.flatnonzero(sample), gains).sum()
-    ritz = small.diagonal()[:PANEL].sum(), values, vectors[:PANEL], unsampled_gain
+    before = np.linalg.eigvalsh(small[:searched, :searched])[::-1][:PANEL]
+    ritz = small.diagonal()[:PANEL].sum(), values, vectors[:PANEL], before
     figures = ritz_figures(stated, np.ones(len(stated), bool), sample, along, *ritz)
 
     squares, entries = tally
