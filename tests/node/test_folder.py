@@ -4,24 +4,44 @@ from types import SimpleNamespace
 
 import pytest
 
-from farspan.errors import BadInput
-from farspan.node.folder import LABEL_FILE, claimed
+from farspan.errors import BadInput, Unavailable
+from farspan.node import folder
+from farspan.node.folder import LABEL_FILE, SPARE_LABEL_FILE, claimed
 
 
 def test_a_later_release_s_folder_is_left_alone_whatever_its_label_holds(tmp_path):
-    label = '{"version": 9, "owner": "a/n0"}'
+    label = '{"version": 10, "owner": "a/n0"}'
     (tmp_path / LABEL_FILE).write_text(label)
     config = SimpleNamespace(data_dir=tmp_path, site="a", node="n0")
     with (
-        pytest.raises(BadInput, match="has version 9; this release reads up to 8"),
+        pytest.raises(BadInput, match="has version 10; this release reads up to 9"),
         claimed(config),
     ):
         pass
     assert (tmp_path / LABEL_FILE).read_text() == label
 
 
-@pytest.mark.parametrize("version", [1, 2, 3, 4, 5, 6, 7])
+@pytest.mark.parametrize("version", [1, 2, 3, 4, 5, 6, 7, 8])
 def test_an_older_folder_is_taken_over(tmp_path, version):
     (tmp_path / LABEL_FILE).write_text(f'{{"version":{version},"site":"a","node":"n0"}}')
     with claimed(SimpleNamespace(data_dir=tmp_path, site="a", node="n0")):
-        assert (tmp_path / LABEL_FILE).read_text() == '{"version":8,"site":"a","node":"n0"}'
+        assert (tmp_path / LABEL_FILE).read_text() == '{"version":9,"site":"a","node":"n0"}'
+
+
+def test_a_full_disk_leaves_no_older_spare_that_would_let_its_release_in(tmp_path, monkeypatch):
+    """The labels of versions 8 and 9 differ in one bit, which passes for damage."""
+
+    def write_only_the_label(path, text):
+        if path.name != LABEL_FILE:
+            raise Unavailable("the disk is full")
+        path.write_bytes(text)
+
+    for name in LABEL_FILE, SPARE_LABEL_FILE:
+        (tmp_path / name).write_text('{"version":8,"site":"a","node":"n0"}')
+    config = SimpleNamespace(data_dir=tmp_path, site="a", node="n0")
+    monkeypatch.setattr(folder, "write_durably", write_only_the_label)
+    with claimed(config):
+        pass
+    monkeypatch.setattr(folder, "FORMAT_VERSION", 8)
+    with pytest.raises(BadInput, match="has version 9"), claimed(config):
+        pass

@@ -15,7 +15,7 @@ from farspan.disk import make_folder, remove_leftovers, sync_path, write_durably
 from farspan.errors import BadInput, Unavailable
 
 # An older folder needs only its label changed, which keeps older releases out of it.
-FORMAT_VERSION = 8
+FORMAT_VERSION = 9
 LABEL_FILE, SPARE_LABEL_FILE = "node.json", "node.spare.json"
 RELABEL_S = 1.0
 OWN_FOLDERS = "sitelog", "rows", "versions", "audit", "messages", "scratch", "tiles", "tap"
@@ -119,7 +119,8 @@ def claimed(config: NodeConfig) -> Iterator[None]:
         if not check_label(config):
             write_durably(folder / LABEL_FILE, text)
         if not spare.exists() or spare.read_bytes() != text:
-            with suppress(Unavailable):  # a full disk must not keep the node down
+            with suppress(Unavailable, OSError):  # a full disk must not keep the node down
+                spare.unlink(missing_ok=True)  # an older release would trust its own over the label
                 write_durably(spare, text)
         remove_leftovers(folder)
         yield
