@@ -353,7 +353,7 @@ class Sums:
         weighted = strips.kept(weighted, strips.rows.shard_holders)
         sizes = mapped(1, lambda _, own: row_lengths(own)[:, None], weighted)
         mu = self.mu(exposure)
-        above = max(_SKETCH_ABOVE[0] / mu, _SKETCH_ABOVE[1] / (mu * mu))
+        above = max(_SKETCH_ABOVE[0] / mu, min(_SKETCH_ABOVE[1] / (mu * mu), strips.n / 20))
         usual = self.longest * math.sqrt(PROBES * z.width)
         cap = await self._cap(sizes, above, _FOR_CAP * exposure, usual)
         sides = mapped(z.width, ways, z), weighted
