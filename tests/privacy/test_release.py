@@ -51,6 +51,7 @@ JOBS = {  # the rows, of which the last site's get another, and the job's option
     "a stated bound": (USUAL, {"row_bound": 1000.0}),
     "spikes": (SPIKES, {"row_bound": 60.0}),
     "epsilon": (USUAL, {"allowance": Allowance(3, 4.5, 30, 45)}),
+    "a count of short rows": (USUAL, {"allowance": Allowance(3, 4.5, 3, 4.5), "row_bound": 60.0}),
 }
 
 

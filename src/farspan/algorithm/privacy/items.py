@@ -126,9 +126,9 @@ async def counted(outlet: Outlet, job: Job, rows: Counting, old: Known, share: f
     return await compute(_items, outlet, job, rows, seen, old, odds, cut, _blur(outlet, sums))
 
 
-async def row_counts(outlet: Outlet, job: Job, ones: bounded.Sum) -> Counts:
-    """From the items' sums of `ones`."""
-    exposure = _early(outlet, job, _IDF_SHARE * outlet.usual)
+async def row_counts(outlet: Outlet, job: Job, ones: bounded.Sum, share: float = 0) -> Counts:
+    """From the items' sums of `ones`. The `share` is as in `counted`."""
+    exposure = share * outlet.usual or _early(outlet, job, _IDF_SHARE * outlet.usual)
     seen = await (await _released(outlet, job, "fill", ones, exposure))()
     return Counts(seen.sums, seen.noise, _blur(outlet, ones))
 

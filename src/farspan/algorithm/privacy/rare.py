@@ -15,6 +15,7 @@ from farspan.algorithm.matrix import Matrix
 from farspan.algorithm.privacy.bounded import Support, item_sums
 from farspan.algorithm.privacy.items import Counts, Items, row_counts
 from farspan.algorithm.privacy.release import Outlet
+from farspan.algorithm.privacy.strips import Strips
 from farspan.algorithm.privacy.survey import Survey
 from farspan.arrays import Array
 
@@ -44,12 +45,41 @@ async def support(
     clearer = survey.value_bound > _UNEVEN * survey.usual_value and length < math.sqrt(
         outlet.most_breadth
     )
-    if clearer and job.layout.small and mass[~shown].clip(0).sum() > _NEGLIGIBLE * mass.sum():
+    if clearer and _hides_much(job, mass, shown):
         sums = partial(item_sums, ones, "support", (length, 1))
-        counts, noise, blur = filled or await row_counts(outlet, job, sums())
-        least = np.array(min(_LEAST_ROWS * blur, _SURE * noise))
-        shown = _shown(counts, least, _shown(mass, sure, items.stated))
+        counts = filled or await row_counts(outlet, job, sums())
+        shown = _counted(counts, _shown(mass, sure, items.stated))
     return Support(shown, rare)
+
+
+def clearer_length(strips: Strips) -> float | None:
+    """Of rows of ones, if a first job's count of rows so short would show many more items.
+
+    Under an epsilon, the longest row sets the noise of the masses. A count that only tells whether
+    an item has rows need not be unbiased, so it can scale all rows down to about the usual length.
+    """
+    job, outlet, survey = strips.job, strips.outlet, strips.survey
+    length = math.sqrt(max(outlet.entries / outlet.rows, outlet.most_breadth, 1))
+    if job.layout.inherited or survey.row_bound <= _UNEVEN * length * survey.usual_value:
+        return None
+    return length if _hides_much(job, strips.items.mass, strips.support.shown) else None
+
+
+async def widened(strips: Strips, ones: Matrix, length: float, share: float) -> Support:
+    """By such a count, with that share of the usual exposure."""
+    sums, old = item_sums(ones, "short rows", (length, 1)), strips.support
+    counts = await row_counts(strips.outlet, strips.job, sums, share)
+    return old._replace(shown=_counted(counts, old.shown))
+
+
+def _hides_much(job: Job, mass: Array, shown: Array) -> bool:
+    """In a job whose passes would send the other items if they were shown."""
+    return bool(job.layout.small and mass[~shown].clip(0).sum() > _NEGLIGIBLE * mass.sum())
+
+
+def _counted(counts: Counts, already: Array) -> Array:
+    least = np.array(min(_LEAST_ROWS * counts.blur, _SURE * counts.noise))
+    return _shown(counts.rows, least, already)
 
 
 def _shown(sums: Array, least: Array, already: Array) -> Array:

@@ -39,6 +39,7 @@ class BoundedSnapshot(Snapshot):
 
     survey: Survey  # of the rows under the row bound
     centred: Centred
+    ones: Matrix  # in place of the rows' values
     counted: Callable[[float], Awaitable[Strips]]
     """The strips again, after a count with that share of the usual exposure."""
 
@@ -51,44 +52,47 @@ class BoundedSnapshot(Snapshot):
         bound = job.model.row_bound or (parent.row_bound if parent else None)
         raw, size = await self._read()
         source.begin("moments")
-        ones, filled = raw.mapped("ones", np.ones_like), None
-        matrix = ones if job.model.weighting.counts_items else self._valued(raw)
+        self.ones, filled = raw.mapped("ones", np.ones_like), None
+        matrix = self.ones if job.model.weighting.counts_items else self._valued(raw)
         outlet = await Outlet.open(site, job, source, size, await self._digest(matrix))
         if job.model.weighting.counts_items:
-            filled = await self._filled(outlet, ones)
+            filled = await self._filled(outlet, self.ones)
             await self._weigh_items(await self._idf(outlet, filled), outlet.rows)
             matrix = self._valued(raw)
         matrix = self._weighted(matrix)
-        survey = self.survey = await self._survey(outlet, matrix, bound)
-        self.counted = partial(self._strips, outlet, matrix, parent, (ones, filled), int(size[0]))
-        strips = await self.counted(0)
-        long, far = await self._cut("bounded", matrix, survey.row_bound), (0, 0.0)
-        if self.centred.centre.any():
-            far = await self._cut("moved", self.centred.matrix, self.centred.survey.row_bound)
-        await source.note_bounded(survey.row_bound, int(size[0]), long, far)
-        return strips
+        self.survey = await self._survey(outlet, matrix, bound)
+        self.counted = partial(self._strips, outlet, matrix, parent, filled, int(size[0]))
+        return await self.counted(0)
 
     async def _strips(
         self,
         outlet: Outlet,
         matrix: Matrix,
         parent: Solution | None,
-        ones: tuple[Matrix, Counts | None],
+        filled: Counts | None,
         count: int,
         share: float,
     ) -> Strips:
         site, job, source = self._site, self._job, self._source
         self.centred, counted = await self._counted(outlet, matrix, parent, share)
-        _, matrix, survey, _ = self.centred
-        support = await rare.support(outlet, job, survey, counted, *ones)
+        _, about, survey, _ = self.centred
+        support = await rare.support(outlet, job, survey, counted, self.ones, filled)
         exponent, counts = -math.frexp(survey.row_bound)[1], counted.mass / survey.usual_value
         known = outlet.site_rows, outlet.entries, exponent, counted.mean, counts
         columns = await site.compute(Columns.estimated, job.layout, *known)
-        matrix = bounded.within(matrix, survey.row_bound)
-        rows = await self._rows(columns, matrix, count, None)
+        rows = await self._rows(columns, bounded.within(about, survey.row_bound), count, None)
         strips = await site.compute(Strips, rows, job, source, outlet, survey, counted, support)
         strips.define_lines()
+        await self._note_bounds(matrix, count, int(share > 0))
         return strips
+
+    async def _note_bounds(self, matrix: Matrix, rows: int, number: int) -> None:
+        """After each count, since that may move the centre and the distance bound."""
+        bound, (centre, about, survey, _) = self.survey.row_bound, self.centred
+        long, far = await self._cut("bounded", number, matrix, bound), (0, 0.0)
+        if centre.any():
+            far = await self._cut("moved", number, about, survey.row_bound)
+        await self._source.note_bounded(bound, rows, long, far)
 
     async def _survey(self, outlet: Outlet, matrix: Matrix, bound: float | None) -> Survey:
         """Under the model's or the parent's `bound`. The latter stays only while it fits."""
@@ -140,9 +144,9 @@ class BoundedSnapshot(Snapshot):
             await sizes.put(shard, own)
             return lambda: digest
 
-        return await self._noted("digest", matrix, term, 16)
+        return await self._noted("digest", 0, matrix, term, 16)
 
-    async def _cut(self, kind: str, matrix: Matrix, bound: float) -> tuple[int, float]:
+    async def _cut(self, kind: str, number: int, matrix: Matrix, bound: float) -> tuple[int, float]:
         """The rows over that bound, and the share that it removes. They stay at the site."""
         lengths = sizes_of(matrix, 0, 1)
 
@@ -153,19 +157,24 @@ class BoundedSnapshot(Snapshot):
         async def term(shard: int) -> Deferred:
             return partial(of_shard, await lengths.part(shard))
 
-        long, removed, whole = await self._noted(kind, matrix, term, 3)
+        long, removed, whole = await self._noted(kind, number, matrix, term, 3)
         return int(long), float(removed / (whole or 1))
 
     async def _noted(
-        self, kind: str, matrix: Matrix, term: Callable[[int], Awaitable[Deferred]], count: int
+        self,
+        kind: str,
+        number: int,
+        matrix: Matrix,
+        term: Callable[[int], Awaitable[Deferred]],
+        count: int,
     ) -> Array:
         """The site's sum of so many numbers from each shard, kept for later attempts."""
 
         async def make() -> bytes:
             return pack(await summed())
 
-        summed = total(self._site, kind, matrix.raw.units, term)
-        return (await note(self._site, kind, 0, make)).arrays(("f8", count))[0]
+        summed = total(self._site, f"{kind} {number}", matrix.raw.units, term)
+        return (await note(self._site, kind, number, make)).arrays(("f8", count))[0]
 
     async def _filled(self, outlet: Outlet, ones: Matrix) -> Counts:
         """From rows of ones, which have a bound of their own."""

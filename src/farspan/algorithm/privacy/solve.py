@@ -3,7 +3,7 @@
 import numpy as np
 
 from farspan.accountant import DELTA, MOST_MU_SQUARED, epsilon_of
-from farspan.algorithm.privacy import bounded, forecast, quality, schedule, state
+from farspan.algorithm.privacy import bounded, forecast, quality, rare, schedule, state
 from farspan.algorithm.privacy.far import FarRows, far_rows
 from farspan.algorithm.privacy.snapshot import BoundedSnapshot
 from farspan.algorithm.privacy.strips import Strips
@@ -17,7 +17,8 @@ from farspan.specs import MAX_PRIVACY_COST, Privacy
 _KEPT_IN_SPAN = 0.5  # of a parent's component
 _FADED_EXPOSURE = 0.015
 _REMEMBERED = 0.9  # of a parent's cost, so that one night's noise does not raise it for ever
-_FEW_ITEMS, _RECOUNT = 4, 0.4  # for each direction; and a second count's share of the exposure
+_FEW_ITEMS = 4  # for each direction
+_RECOUNTS = 0.06, 0.4  # of the exposure, for a second count: usually, and if items are that few
 _NAMED = 5  # columns, in a refusal
 
 
@@ -25,10 +26,15 @@ async def solve(snapshot: BoundedSnapshot) -> tuple[Rows, Components]:
     """Refuses the job if its forecast or its measured cost is over the limit."""
     strips = await snapshot.strips()
     start, k, outlet = await state.inherited(strips), strips.k, strips.outlet
-    if counts_again := _lacks_items(strips):
+    is_few, length = _lacks_items(strips), rare.clearer_length(strips)
+    if counts_again := is_few or length:  # after the forecast, so that a refusal spends little
         await strips.measure()
         forecast.before_passes(strips)
-        strips = await snapshot.counted(_RECOUNT)
+        share = _RECOUNTS[is_few]
+        if length:
+            strips = strips.under(await rare.widened(strips, snapshot.ones, length, share))
+        else:
+            strips = await snapshot.counted(share)
     rounds = await schedule.begun(strips, start)
     if not (start or counts_again):
         forecast.before_passes(strips)

@@ -95,6 +95,12 @@ class Strips:
         self.farthest = survey.row_bound * self.scale
         """The length to which every row is held."""
 
+    def under(self, support: bounded.Support) -> "Strips":
+        """With other items. These strips are not used again."""
+        known = self.rows, self.job, self.source, self.outlet, self.survey, self.items
+        (strips := Strips(*known, support)).define_lines()
+        return strips
+
     def define_lines(self) -> None:
         """Call it first. Their sizes share a read with any products that precede `measure`."""
         known = self.places, self.scales, self.support, self.survey.value_bound * self.scale
