@@ -214,6 +214,8 @@ def read_file(path: Path, kind: type[T]) -> T:
         version = _convert(fields, _Versioned).version
         if version != FORMAT_VERSION:
             raise BadInput(f"it has version {version}; this release reads {FORMAT_VERSION}")
+        if kind is Profile and "sites" in fields:
+            raise BadInput("this is a configuration; `farspan credentials issue` writes a profile")
         _reject_old_policies(fields)
         value: T = _convert(fields, kind)
         return value

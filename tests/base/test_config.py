@@ -1,7 +1,7 @@
 import pytest
 
 from farspan import cgroups
-from farspan.config import load_node, split_address, usable_cores
+from farspan.config import Profile, load_node, read_file, split_address, usable_cores
 from farspan.errors import BadInput
 
 TEXT = """
@@ -65,6 +65,12 @@ def test_a_node_overrides_its_site(load, tmp_path):
 def test_mistakes_are_named(load, old, new, cause):
     with pytest.raises(BadInput, match=f"farspan.toml: .*{cause}"):
         load(text=TEXT.replace(old, new))
+
+
+def test_a_configuration_in_place_of_a_profile_is_named(tmp_path):
+    (path := tmp_path / "farspan.toml").write_text("[sites.eu]")
+    with pytest.raises(BadInput, match=r"is a configuration; .* writes a profile"):
+        read_file(path, Profile)
 
 
 def test_unknown_names_list_the_known(load, tmp_path):

@@ -44,6 +44,18 @@ async def refused(stage, *names):
 
 
 @on_stage()
+async def test_lost_loads_are_listed_together_with_lost_erasures(stage):
+    await stage.back_up("b")
+    await load(stage, "monday", "v")
+    await stage.rows["b"].erase("d", ["v"], batch_id="gdpr-42")
+    await noted(stage, LOADS, 1)
+    await told(stage, 1)
+    await lose(stage)
+    with pytest.raises(Conflict, match=r"erasure gdpr-42 .* load monday, saved at"):
+        await resume(stage)
+
+
+@on_stage()
 async def test_a_replayed_full_load_drops_no_load_that_came_after_a_noticed_loss(stage):
     await stage.back_up("b")
     await load(stage, "monday", "old", full=True)

@@ -36,7 +36,7 @@ from farspan.jobs.api import (
     Why,
     iso_time,
 )
-from farspan.units import describe_bytes, parse_seconds
+from farspan.units import describe_bytes, describe_count, parse_seconds
 
 NEW_JOB = "; submit a new "  # in the reason of a job that another could make up for
 _NEEDS = "memory a node", "spilled to disk", "disk a node"
@@ -340,7 +340,8 @@ def _prediction(prediction: Prediction) -> str:
         for site, share in prediction.shares.items()
     ]
     return (
-        f"modelled on {basis}: {prediction.rounds} rounds in {prediction.seconds:.1f} s "
+        f"modelled on {basis}: {describe_count(prediction.rounds, 'round')} "
+        f"in {prediction.seconds:.1f} s "
         f"(links {prediction.link_seconds:.1f} s, compute {prediction.compute_seconds:.1f} s)\n"
         f"{describe_bytes(prediction.wan_bytes)} between sites, "
         f"under a cap of {describe_bytes(prediction.cap_bytes)}\n"

@@ -135,7 +135,7 @@ def _models(models: list[ModelStatus]) -> str:
     rows: list[list[object]] = []
     for status in models:
         spec = status.model.spec
-        notes = [f"not yet at {site}" for site in status.pending_sites]
+        notes = [f"still being sent to {site}" for site in status.pending_sites]
         notes += [f"{site} rejects it: {cause}" for site, cause in status.conflicts.items()]
         steps = str(spec.weighting)
         values = {limit: getattr(spec, limit) for limit in LIMITS}

@@ -25,7 +25,7 @@ Withdraw = Annotated[bool, Option("--withdraw", help="Take this site's consent b
 
 @site_app.command("list")
 def list_sites(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
-    """List the sites, and who has consented to each change."""
+    """List the sites, the consents to add or retire one, and this site's to do without one."""
     _show_sites(OperatorClient(connect(profile)).sites(), as_json)
 
 
@@ -69,7 +69,12 @@ def consent(
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Consent to jobs without another site. They run once every remaining site has run this."""
+    """Consent to jobs without another site.
+
+    An admin at every remaining site must run this. Those sites must be a majority, and no site may
+    have the policy `secure`. Then run `farspan job submit MODEL --without SITE`, or let `nightly`
+    go on by itself with `farspan model set MODEL --min-sites N`.
+    """
     asked = checked(AbsenceRequest, for_s=parse_seconds(duration))
     operator = OperatorClient(connect(profile))
     for site in without:
@@ -104,7 +109,8 @@ def resume(
 ) -> None:
     """Allow jobs again after this site was wiped or restored.
 
-    It is refused until you have repeated the erasures and readmissions that the site lost.
+    It is refused until you have repeated the erasures and readmissions that the site lost, and with
+    --reloaded the loads too. The refusal lists them, with their ids and times.
     """
     if reloaded == accept_loss:
         raise BadInput("give either --reloaded or --accept-loss; every later manifest says which")

@@ -78,7 +78,9 @@ def _privacy(status: SiteStatus) -> list[str]:
     lines = [f"dataset {name}: for one row, all jobs together have {each}" for name, each in totals]
     if status.policy == "secure":
         lines.append("policy secure: this site masks every sum, adds no noise, and has no budget")
-    return lines + [f"model {name}: {each}" for name, each in status.bounded.items()]
+    return lines + [
+        f"model {name}, job {each.job}: {each}" for name, each in status.bounded.items()
+    ]
 
 
 def _nodes(status: SiteStatus) -> Rows:

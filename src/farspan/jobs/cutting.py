@@ -63,7 +63,10 @@ async def _cut_when_due(site: SiteServices, job: Job, on_step: OnStep) -> Cut:
         has_cut = definition.job in site.rows.store.state.pins  # its seal may be withdrawn since
         seal = None
         if (label := request.wait_for_seal) and not has_cut:
-            advice = f"Finish its load, then run `farspan rows seal {name} {label}` there."
+            advice = (
+                "Run that site's `farspan nightly`, or finish its load and run "
+                f"`farspan rows seal {name} {label}` there."
+            )
             waiting("seal", f"seal {label}", advice)
             while (seal := site.rows.sealed(name, label)) is None:
                 await site.host.log.changed()

@@ -170,10 +170,13 @@ class SiteRoutes:
         if not site.is_proven():
             raise NotReady(site.unproven)
         missing, askings = list(lost_erasures.missing(site)), site.state.askings
+        lacks = []  # both kinds at once, since they are to be repeated in one order
         if missing and not resume.accept_lost_erasures:
-            raise Conflict(f"{'; '.join(each.cause for each in missing)}. {missing[0].advice}")
+            lacks.append(f"{'; '.join(each.cause for each in missing)}. {missing[0].advice}")
         if resume.rows == "reloaded" and (causes := await self._not_back()):
-            raise Conflict(f"{'; '.join(causes[: lost_erasures.NAMED])}; or pass --accept-loss")
+            lacks.append(f"{'; '.join(causes[: lost_erasures.NAMED])}; or pass --accept-loss")
+        if lacks:
+            raise Conflict(" Also, ".join(lacks))
         if uncopied := self._uncopied():
             raise NotReady(
                 f"site {site.name} is still copying {uncopied} from another site; run this again "

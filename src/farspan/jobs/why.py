@@ -29,7 +29,7 @@ def explain(
     if not status.ended:
         findings += [*_relayed_links(seen), *_distant_sites(seen), *_slow_links(seen)]
     if status.reason:
-        advice = "Nothing was published. Fix the cause, and submit a job with a new id."
+        advice = "Nothing was published. Fix the cause, and rerun `nightly` or submit a new job."
         findings.append(Finding("ending", status.home, status.reason, advice))
     if status.state == "queued":
         cause = f"site {status.home} already runs {MAX_RUNNING} jobs, which is the limit"

@@ -195,7 +195,10 @@ def _of_links(status: SiteStatus) -> Iterator[Problem]:
                 advice = "Jobs wait until all sites have installed one release, and restarted."
             else:
                 cause = f"site {peer} is unreachable ({link.problem or 'no answer'})"
-                advice = "Jobs wait for it. Run `farspan status` there, and check the route."
+                advice = (
+                    "Jobs wait for it. Run `farspan status` there, and check the route. "
+                    "To do without it, see `farspan site consent --help`."
+                )
             grave = working or len(down) == len(links)
             yield Problem("critical" if grave else "warning", subject, cause, advice)
         elif link.via:
