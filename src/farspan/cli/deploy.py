@@ -157,7 +157,7 @@ def health(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
             rows.append([address, answer.node, answer.release, answer.leader or "none", state])
     show(answers, as_json, table(["address", "node", "release", "leader", "state"], rows))
     if not (as_json or all(answers.values())):
-        note("A node first compiles its kernels, for minutes in a new release. See its log.")
+        note("A new or upgraded node compiles for a few minutes before it answers. See its log.")
     if not all(each and each.ready for each in answers.values()):
         raise typer.Exit(Unavailable.exit_code)
 
