@@ -556,6 +556,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [One proxy process for all links, and nodes forked from one parent](simulator.md)
 - [Checking the promises from outside](fault-campaign.md)
 - [Following the manual from install to upgrade](manual-walk.md)
+- [A second walk through the manual, with an outage and a restore](a-walk-through-the-manual.md)
 - [Changed tests](changed-tests.md)
 - [What the code assumes about its libraries](library-assumptions.md)
 - [A review of the documented limits](limits-review.md)

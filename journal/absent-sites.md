@@ -184,3 +184,23 @@ remaining site knows, and entries of newer items count once the owner is back.
 The exception is a site that goes back to a snapshot of whole machines and
 does not know it. If every site that could tell is
 absent, it may vote twice. Declare such a restore with `site restore --in-place`.
+
+## The rules in full
+
+[The manual](../docs/absent-sites.md) has the common cases. These rules hold too.
+
+Submit the job at a site that takes part. The command exits with 75 while a remaining site does not
+answer, or the site that would be the home is catching up. Withdrawing a consent refuses a running
+job, unless your site has finished its part. A site that is wiped or restored forgets its consents.
+
+When the old home returns, the jobs that it accepted meanwhile are refused, and its changes to the
+model's limits are dropped. Its deletion of the model stands at every site. Of two rollbacks or
+promotions, the one that was made with the newest version in view stands.
+
+A job that the home was committing stays `committing` until the home returns or moves, and later
+jobs do not wait for it. The protocol assumes that every
+[restore from snapshots](../docs/backup.md#moving-and-snapshotting-data-folders) is declared.
+
+At a site that returns, "latest" is `NotReady` until it has copied that version. A restored site
+cannot resume while another is away, so jobs must then do without both. Every command that shows a
+version names its absent sites.

@@ -171,7 +171,7 @@ its privacy budget again for what they saw it spend. If you choose an older back
 the spending, the revocations and the audit lines in the later backups still count, and step 4 asks
 for their erasures and loads too. If no site has one of their datasets, create that again first.
 
-A repeated load counts if it has the old id, or the same lines. Days that have left the window are not asked for. A readmission during a loss gets its note only when the site resumes. `told_until_us` in `farspan site list --json` shows how far the other sites have been told.
+Loads and jobs that were unfinished at the backup are dropped. A repeated load counts if it has the old id, or the same lines. Days that have left the window are not asked for. A readmission during a loss gets its note only when the site resumes. `told_until_us` in `farspan site list --json` shows how far the other sites have been told.
 
 A restore takes effect atomically, at its end, and survives the death of a node. While it runs, the
 site changes nothing and does not talk to other sites. If the command is interrupted, the site stays
@@ -217,6 +217,11 @@ To go back to them instead, stop the new machines, change every site's configura
 `farspan site restore --in-place`.
 
 ### A forked catalogue
+
+If you add items to a dataset before a restored site has heard from the others, its owner could put
+them in columns that already hold other items, and jobs would then be refused. To repair that, run
+`farspan dataset delete` at each site that `farspan status` names, which in this state drops only
+that site's rows. Then load them again with `--replay`, and resume.
 
 Erasures and quarantines stay in force. Until the repair is done, that site cannot delete the
 dataset for the whole federation.

@@ -52,3 +52,7 @@ The remaining sites copy the versions that would otherwise be left at fewer than
 `site retire` exits with 75 until its own site has done so. If the leaving sites are unreachable, it
 waits only for the versions that no remaining site has. Pass `--accept-loss` to do without those.
 The heir adds no items until every remaining site has told it which ones it has.
+
+Datasets and models that a new site created before it joined are not shared, and jobs that need
+their names are refused. Delete them there, which affects only that site. To keep such a dataset's
+rows, run the same `dataset create` there again instead.

@@ -133,6 +133,27 @@ users: an older export or batch is refused if it would replace one of their rows
 load. If the next export should replace what a batch has saved, leave out `as_of`. A batch that adds
 is refused if its `as_of` is before the day of an export that has replaced rows.
 
+Additions may come in any order among themselves. A load without `--as-of`, or with `--any-day`,
+counts when it commits. A date after tomorrow stops no other load.
+
+Different lines under the id of a load that is still open replace it. A committed load without an id
+is new each time. Overlapping exports can replace each other with `--op replace`, with `--day-column`
+and `--full`, or with one id and `--correct`.
+
+### Windows, full loads and new items
+
+A load's day must match any dated folder in its path, such as `day=2027-01-04`, unless you pass
+`--any-day`. A full load's commit stops any other open full load of that day.
+
+The tenth that a full load or a correction may drop is that of the site's users, or with a window, of
+those in its days. A correction without any lines withdraws the original, and is not refused for
+that. `--allow-drop` is not needed for data in memory, or for a folder that would show a missing
+file: by a manifest, Hadoop's `.crc` files, a Delta log that counts its files, or names such as
+`-00001-of-00008`.
+
+Erased users' lines never add an item. If the dataset's owner is down, a load with new items still
+commits. They are added when the owner is back, and a job that waits for the owner includes them.
+
 ### Refused corrections
 
 | dataset | the correction is refused if | what to do |
@@ -168,7 +189,8 @@ load and the first can no longer commit.
 ### Histories
 
 Text such as `01/05/2027` is ambiguous, and is refused. So are float32 and text such as
-`2.027e+07`, which may be rounded.
+`2.027e+07`, which may be rounded. Lines from before the window are kept if an unfinished job still
+reads their day.
 
 - All days commit together. If one of them is refused, none changes. `rows loads` lists each day
   under the id `ID@DAY`. If a separate load has taken that id, the history is refused.
@@ -184,6 +206,10 @@ export has more rows than the matrices before it, its further keys must be new.
 
 The rows of several matrices in one load are numbered on from one file to the next, so the files'
 order matters. A load in which `part-10` comes before `part-2` is refused.
+
+A repeat, a correction, a full load or an addition needs neither `--key-prefix` nor `--same-users`.
+Matrices of different days, or with different `--as-of` dates, count as the same users, except that
+`nightly` needs `--same-users` in a dataset without a window.
 
 ### Replayed full loads
 

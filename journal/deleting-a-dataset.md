@@ -59,3 +59,9 @@ site is back or retired.
 A site that has restarted or been restored applies other sites' deletions once it has heard from
 most of them. Until then, it takes no rows or quarantines for a deleted dataset. So a site
 that is restored to before a deletion drops those rows again.
+
+Loads that began before the deletion fail, even if the name is used again, and so do old versions'
+lookups of item names.
+
+If two sites create the same name, the earlier one stands. `create` and `extend` wait up to 60 s for
+the other sites. In Python, `client.jobs.wait_dataset_declared(name)` waits.

@@ -72,3 +72,12 @@ nothing, even in a later dataset of the same name. If some of its keys have been
 erased since, the command exits with 2 and says so. During a recovery, it only says so. Python and
 HTTP calls return the first answer, so ask `client.rows.erased(dataset, keys, day)` for the present
 state. `Client.ingest` counts such keys in `readmitted`.
+
+A key without a row is kept out too. Loads report the rows that they leave out as `erased_rows`. To
+bring a readmitted user's lines in after a load has left them out, load just those under a new id.
+
+Keys are never trimmed. A key that looks damaged, such as `"ann\n"`, is refused unless it comes from
+a `.json` list. In Python, `client.rows.erase` and `erase_from_all` save such an erasure, but raise
+`BadInput` if some key had no row, unless you pass `verbatim_ids=True`.
+
+A key must have a row at the site to be quarantined.

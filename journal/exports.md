@@ -76,6 +76,9 @@ An Arrow stream can be read only once, so open it again before a retry. A stream
 failed is refused. So is one without rows, wherever it could stand for an export; pass
 `stream.read_all()` if it may really be empty.
 
+The spaces around a CSV field are trimmed. If a column's number could be a name too, write `name:3` or
+`position:3`.
+
 ### Folders
 
 A folder stands for all files below it, and a subfolder with a name like `rating=5` supplies a

@@ -54,3 +54,15 @@ cannot always measure it. It sees a fall in variance only if that ends below its
 directions, the few that it computes beyond k. Nor can it tell whether a new component rose from
 nothing or from just below the top k. If the true drift may be over 0.2 higher than the measured
 one, `drift` is null, and the limit applies to the upper bound `manifest.solution.most_drift`.
+
+## The rules in full
+
+[The manual](../docs/reading.md#holding-back-and-rolling-back) has the common cases. These rules hold
+too.
+
+A later job supersedes an earlier one by committing first or by bringing older rows back. For that
+reason, `job wait` of a job with `--seal` or `--cutoff` also waits for any later job that may have
+older rows.
+
+If a cold private job cannot measure the drift, the limit applies to its upper bound,
+`solution.most_drift`.

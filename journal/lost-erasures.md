@@ -75,3 +75,9 @@ since been deleted are asked for only when its name is declared again, which is 
 Until the site resumes, a readmission without a note needs `--after` or `--before` for each erasure
 of its keys that has come since the loss. A readmission that you gave up is refused under its old id
 once a newer erasure exists.
+
+### Notes
+
+The notes of erasures and readmissions are kept forever. A load or quarantine waits up to 3.5 s for a
+witness, and a batch does not wait. The newest 4,000 of their notes are kept. A site that was cut off
+sends its notes when it is back.

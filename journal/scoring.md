@@ -125,3 +125,12 @@ to fold, choose and unpack the records in one turn.
 | another quarter of `memory_bytes`, however many rows there are | the parts that are being scored | no |
 
 Loadings that do not fit are read again for each part.
+
+## The rules in full
+
+[The manual](../docs/scores.md) has the common cases. These rules hold too.
+
+Two runs into one folder never mix their parts, and a new folder keeps the old one's permissions.
+
+With `version evaluate --current`, the site may no longer know which users were in the version, and
+then states a range.
