@@ -2,7 +2,7 @@
 
 A `Spec` refuses unknown fields, since people write it. But answers repeat specs, as a manifest
 does its model's. So a client drops what it does not know of an answer, and both sides leave out a
-field that is marked `ADDED` until it is set.
+field that is marked `ADDED` until it is set. The same goes for exported and pickled manifests.
 """
 
 from functools import cache, reduce

@@ -29,6 +29,7 @@ from farspan.rows.routes import serve_rows
 from farspan.specs import Cut, RoundTimes, Weighting
 from farspan.versions.service import VersionService
 from tests.support.syncs import recording_syncs
+from tests.test_compatible import RELEASED
 from tests.versions.support import publish, running_site
 
 COLUMNS, K = 300, 6
@@ -299,6 +300,21 @@ def test_a_saved_model_opens_with_no_site(client, tmp_path, format, version):
     same_model(Model.load(tmp_path), model)
     Model.load(tmp_path).save(tmp_path)
     same_model(Model.load(tmp_path), model)
+
+
+def test_readers_of_other_releases_can_open_a_saved_or_pickled_model(client, tmp_path):
+    """Released readers refuse a field that they do not know, even if it is null."""
+    model = client.model("m", 1)
+    model.save(tmp_path)
+    saved, state = json.loads((tmp_path / "manifest.json").read_bytes()), model.__getstate__()
+    pickled = json.loads(state["manifest"])
+    for manifest in saved, pickled:
+        assert set(manifest["model"]) == set(RELEASED[0][1].split())
+        manifest["model"]["of_a_later_release"] = 1
+    (tmp_path / "manifest.json").write_text(json.dumps(saved))
+    same_model(Model.load(tmp_path), model)
+    (copy := Model.__new__(Model)).__setstate__(state | {"manifest": json.dumps(pickled).encode()})
+    same_model(copy, model)
 
 
 @pytest.mark.parametrize(

@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from farspan import compatible
 from farspan.client.estimator import Doubles
 from farspan.client.fitted import Fitted, VectorRuns
 from farspan.client.own_files import file_digest, move_in
@@ -153,7 +154,7 @@ def make_output_folder(folder: Path) -> None:
 
 def _manifest(model: Fitted, extra: Mapping[str, object]) -> bytes:
     """The manifest with its solution's fields at the top level."""
-    fields = msgspec.to_builtins(model.manifest)
+    fields = msgspec.json.decode(compatible.encode(model.manifest))
     solution = fields.pop("solution")
     del solution["rotation"], solution["overlap"], solution["gram"], solution["sketch"]
     return msgspec.json.format(msgspec.json.encode({**solution, **fields, **extra})) + b"\n"

@@ -3,8 +3,7 @@
 from pathlib import Path
 from typing import Any, Self
 
-import msgspec
-
+from farspan import compatible
 from farspan.client.axes import Aligned, Axes, sample
 from farspan.client.export import Format, export
 from farspan.client.fitted import Fitted
@@ -69,7 +68,7 @@ class Model(Fitted):
         local = source if isinstance(source, LocalVersion) else LocalVersion.of(source)
         return {
             "format": _PICKLE_FORMAT,
-            "manifest": msgspec.json.encode(self.manifest),
+            "manifest": compatible.encode(self.manifest),
             "arrays": tuple(local.whole),  # an index that shares them pickles them once
             "mean_products": local.mean_products,
             "names": self.names.all(),
@@ -83,7 +82,7 @@ class Model(Fitted):
                 f"the pickled model has format {state['format']}, "
                 f"but this release reads only up to {_PICKLE_FORMAT}"
             )
-        manifest = msgspec.json.decode(state["manifest"], type=Manifest)
+        manifest = compatible.decode_answer(state["manifest"], Manifest)
         version = LocalVersion(manifest, Parameters(*state["arrays"]), state["mean_products"])
         Model.__init__(self, version, LocalCatalogue(state["names"]), state["ignore_unknown"])
         self._output = state.get("output")

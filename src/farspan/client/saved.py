@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from farspan import compatible
 from farspan.client.local import LocalVersion
 from farspan.errors import BadInput
 from farspan.parameters import Parameters
@@ -27,7 +28,8 @@ FILES = "files"  # the SHA-256 of each other file that was written, by its name
 def read_manifest(folder: Path) -> tuple[Manifest, dict[str, Any]]:
     """The manifest without its rotation, and all that the file says."""
     fields = msgspec.json.decode((folder / MANIFEST).read_bytes(), type=dict[str, Any])
-    return msgspec.convert({**fields, "solution": fields}, Manifest), fields
+    nested = msgspec.json.encode({**fields, "solution": fields})
+    return compatible.decode_answer(nested, Manifest), fields
 
 
 def read_folder(folder: Path) -> tuple[LocalVersion, list[str] | None]:
