@@ -58,6 +58,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Running 40M x 8M x 200](full-shape.md)
 - [The new engine at full width, thin and at a true 1% fill](true-fill.md)
 - [Figures of releases up to 0.7.0](earlier-figures.md)
+- [Figures of release 0.8.0](figures-of-0.8.0.md)
 - [One site's real share, on real machines](real-share.md)
 - [Rehearsing that share: many machines, checked](rehearsing-a-share.md)
 - [Planning a job without delaying it](job-planning.md)

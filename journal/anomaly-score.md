@@ -35,7 +35,7 @@ few percent of bots hardly move those. The worst signal counts, which also gives
 
 **Limits.** Where a user's tastes are not in the model and all items are equally popular, nothing tells that user from a random bot. At k = 32 with 40 fading
 tastes, the AUC stayed at 0.91, and k = 64 gave 0.96. An AUC is about order, and 3 is a cautious bar: on both real sets it lists every farm, but almost none
-of the random bots. [The current figures](../docs/performance.md#scoring) are from real nodes.
+of the random bots. [The current figures](../docs/performance.md#finding-bots) are from real nodes.
 
 ## The rules in full
 

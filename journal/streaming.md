@@ -77,7 +77,7 @@ so each of 1,024 shards read a whole page of every file, and a file had only 128
 A node of a cold job then read 4.3 GB for its 4.1 GB of rows. Rows that come by `rows.put` still pay for those pages until they are compacted.
 
 To fit the disk, the values are ones, k is 32, and the days that no night drops are stored as one. Each run was made once, with 1.4 GiB a node, on a machine that was busy with other work.
-[Performance](../docs/performance.md#from-disk) has the command.
+[Performance](figures-of-0.8.0.md#from-disk) has the command.
 
 | entries, threads a node | job | seconds | computing | reading | time over the larger | GB from the disk | a node's memory, GB |
 | --- | --- | --- | --- | --- | --- | --- | --- |
