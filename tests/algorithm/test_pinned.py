@@ -27,7 +27,7 @@ from tests.engine.harness import Run
 
 PINNED = {  # cold, then warm
     "crowded": ["0c0bedf6a6d48a03", "5e1d26462c26d98d"],
-    "crowded binary": ["f4f20ae83799fd09", "7f2050b8be7904ab"],
+    "crowded binary": ["4fd4c98509ebf912", "74a24ce144a424ff"],
     "crowded private": ["13f7c3176806928b", "f8f0e608886aa37f"],
     "thin": ["e3cae247b5eef22d", "90fdcb2d2f687cc6"],
     "thin private": ["7cca8d6c6753d2c8", "5d3d9934cfebbbe4"],

@@ -20,7 +20,7 @@ _SHARES = 0.5, 1.2  # the least and most of the gap's estimate that the rate's m
 _TINY = 1e-30
 _FLOAT32_GAIN = 1e-12  # the square of the least residual that float32 components can show
 _STEADY = 0.01  # while more is missed, the rate is still slowing
-_FEW = 1.5  # with few components, the probes' errors do not average out
+_FEW = 1.5  # a square may be this much over its measure; the errors of many average out
 _MOST_WEIGHT = 4  # of a component over the median one, so that none can drown the others
 _TAIL_RESIDUAL, _TAIL_ROUNDS = 0.045, 4  # with rare items weighted up: the median item is 10% off
 _NEIGHBOURS = 6  # on each side of eigenvalue k; the probes cannot show the angles among many more
@@ -86,13 +86,13 @@ def judge(history: Sequence[Spectrum], room: float, layout: Layout, evidence: fl
     gain = to_gain(now.residuals, gap)
     next_value = min((values * (1 + gain / _MARGIN))[min(k, m - 1)], values[k - 1])
     gap, gain = gap[:k], _joint_gain(now, gain, gap[k - 1], layout)
-    missed, at_most = _missed(history, gain)
+    missed, parts = _missed(history, gain)
     clear = values[:k] > (_IN_SPAN - VARIANCE_ERROR) * next_value
     allowed = np.where(clear, _SINE_SQUARED * gap, 1).clip(0, _MOST_TO_GAIN)
     bearable = tolerated(values, layout)[:k]
     tail = np.square(now.weighted_residuals * reciprocal(now.weighted_lengths))[:k] / k
     tail *= (len(history) <= _TAIL_ROUNDS) / _TAIL_RESIDUAL**2 / max(1, loss / USUAL_LOSS)
-    loads = np.array([gain * reciprocal(gain.sum(keepdims=True)) * at_most / loss, tail])
+    loads = np.array([parts / loss, tail])
     lags, unmet, searching = gain / np.minimum(allowed, bearable).clip(_TINY), None, False
 
     if len(history) < 2:
@@ -128,15 +128,15 @@ def _joint_gain(now: Spectrum, gain: Array, gap: float, layout: Layout) -> Array
     return each
 
 
-def _missed(history: Sequence[Spectrum], gain: Array) -> tuple[float, float]:
+def _missed(history: Sequence[Spectrum], gain: Array) -> tuple[float, Array]:
     """The gap's estimate, corrected by what the last halving of the squared residuals gained.
 
-    Also the most that this correction can make it.
+    Also each component's part of the most that this correction can make it.
     """
     k, now = len(gain), history[-1]
     values = now.values[:k]
     if not values[0]:
-        return 0.0, 0.0
+        return 0.0, np.zeros(k)
     even = np.minimum(values, _MOST_WEIGHT * np.median(values[values > 0]))
     by_gap = max(gain @ values / values.sum(), gain @ even / even.sum())
     left, by_rate = np.square(now.residuals[:k]) @ even, np.inf
@@ -145,9 +145,21 @@ def _missed(history: Sequence[Spectrum], gain: Array) -> tuple[float, float]:
             gained = (values - before.values[:k]) * reciprocal(values) @ even / even.sum()
             by_rate = _MARGIN * gained * left / (was - left)
     least, most = np.multiply(_SHARES, by_gap * (1 + _FEW / k))
-    surely = to_gain(now.residuals[:k], np.ones(k)) @ values / values.sum()  # no gap is wider
-    least = max(least, surely * (1 + _FEW / k))
-    return float(np.clip(by_rate * (1 + _FEW / k), least, most)), float(most)
+    floor = _at_widest_gap(now.residuals[:k], values)
+    missed = max(np.clip(by_rate * (1 + _FEW / k), least, most), floor.sum())
+    parts = gain * reciprocal(gain.sum(keepdims=True)) * most
+    return float(missed), np.maximum(parts, floor)
+
+
+def _at_widest_gap(residuals: Array, values: Array) -> Array:
+    """Each component's part of the miss at a gap of 1, with room for the probes' errors.
+
+    Those add in quadrature. So however large k is, they do not average out if a few components
+    have most of the variance.
+    """
+    parts = to_gain(residuals, np.ones(len(values))) * values / values.sum()
+    cautious: Array = parts * (1 + _FEW * parts / max(np.sqrt(parts @ parts), _TINY))
+    return cautious
 
 
 def _searched(history: Sequence[Spectrum], room: float, layout: Layout, evidence: float) -> bool:
