@@ -58,8 +58,10 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Running 40M x 8M x 200](full-shape.md)
 - [The new engine at full width, thin and at a true 1% fill](true-fill.md)
 - [Figures of releases up to 0.7.0](earlier-figures.md)
+- [Figures of release 0.8.0](figures-of-0.8.0.md)
 - [One site's real share, on real machines](real-share.md)
 - [Rehearsing that share: many machines, checked](rehearsing-a-share.md)
+- [The whole share: a cold job and nights, checked](whole-share.md)
 - [Planning a job without delaying it](job-planning.md)
 - [A cost model that counts today's jobs](cost-model.md)
 - [One memory budget for jobs that run together](jobs-at-once.md)
