@@ -523,6 +523,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [The cost of reading a whole version](whole-version-reads.md)
 - [The reader's distribution, and a model away from its site](reader-distribution.md)
 - [Released clients and later nodes](released-clients.md)
+- [Checking the upgrade to 0.11.0](release-0.11.0.md)
 - [Scores that stay comparable](stable-axes.md)
 - [An index for `recommend`](recommendation-index.md)
 

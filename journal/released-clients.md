@@ -17,7 +17,7 @@ But a site has some 300 reader jobs, and one that was forgotten failed as soon a
 | Let the client say its release | Not built. Released clients do not say it, so plain HTTP programs would never see a new field. |
 | Mark each added field, and leave it out while it has its default | Chosen. The fields of 0.4.0 are sent as before, and no stored byte changes. A test fails if a new field lacks the mark. |
 
-A program that speaks HTTP, and was written for 0.5.0, must now allow for the absence of those two fields. The `--json` output and exports still have them.
+A program that speaks HTTP, and was written for 0.5.0, must now allow for the absence of those two fields. The `--json` output still has them, and so had exports [until 0.11.0](release-0.11.0.md).
 
 ## What the client accepts
 
