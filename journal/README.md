@@ -58,6 +58,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Running 40M x 8M x 200](full-shape.md)
 - [The new engine at full width, thin and at a true 1% fill](true-fill.md)
 - [Figures of releases up to 0.7.0](earlier-figures.md)
+- [Figures of release 0.8.0](figures-of-0.8.0.md)
 - [One site's real share, on real machines](real-share.md)
 - [Rehearsing that share: many machines, checked](rehearsing-a-share.md)
 - [The whole share: a cold job and nights, checked](whole-share.md)
@@ -522,6 +523,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [The cost of reading a whole version](whole-version-reads.md)
 - [The reader's distribution, and a model away from its site](reader-distribution.md)
 - [Released clients and later nodes](released-clients.md)
+- [Checking the upgrade to 0.11.0](release-0.11.0.md)
 - [Scores that stay comparable](stable-axes.md)
 - [An index for `recommend`](recommendation-index.md)
 
