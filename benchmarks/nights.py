@@ -35,7 +35,7 @@ def site_rows(options):
     if options.data:
         return [sp.csr_array(x, dtype=np.float32) for x in split(options.data)]
     shape = int(options.rows), int(options.columns), options.row_length, options.popularity
-    return [matrix(Recipe(*shape), site) for site in range(SITES)]
+    return [matrix(Recipe(*shape, seed=options.seed), site) for site in range(SITES)]
 
 
 def loading_errors(components, exact):
@@ -84,14 +84,15 @@ def main():
     parser.add_argument("--popularity", choices=["zipf", "equal"], default="zipf")
     parser.add_argument("--nights", type=int, default=100)
     parser.add_argument("--changed", type=float, default=0.02)
-    parser.add_argument("--policy", choices=["open", "private"], default="open")
+    parser.add_argument("--policy", choices=["open", "secure", "private"], default="open")
     parser.add_argument("--large", action="store_true")
+    parser.add_argument("--seed", type=int, default=0, help="of generated rows, and of the changes")
     options, result, table, failed = parser.parse_args(), None, [], 0
     if options.large:
         Layout.small = False
     settings = SolverSettings(max_privacy_cost=1)
     print(" night  rounds    bits   CPU s  miss %  said %  item %")
-    chain, shown = nights(site_rows(options), options, np.random.default_rng(0)), []
+    chain, shown = nights(site_rows(options), options, np.random.default_rng(options.seed)), []
     for night, (rows, trends) in enumerate(chain):
         start = time.process_time()
         result = fit(rows, options.k, settings, policy=options.policy, parent=result, warm=True)
