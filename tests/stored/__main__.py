@@ -29,7 +29,7 @@ from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
 from farspan.sitelog.machine import COMPACT_RECORDS
 from farspan.specs import ModelSpec, Weighting
-from tests.stored import recovery
+from tests.stored import outage, recovery
 from tests.stored.survey import (
     DATASET,
     DATED,
@@ -144,7 +144,7 @@ def date_and_share_rows(client):
     client.rows.create_dataset(DATED, columns=1)
     client.rows.put(DATED, "live", ann, as_of=today)
     for name, value in ("first", 1), ("second", 1), ("first", 2):
-        add_to_shared_day(client, today, name, value)
+        add_to_shared_day(client, today, name, value, again=True)
 
 
 def overlap_a_full_load(client):
@@ -236,6 +236,7 @@ def main():
                 tar.add(path, path.relative_to(folder), filter=anonymous)
     print(f"wrote {archive.name}, {archive.stat().st_size:,} bytes")
     recovery.main(release)
+    outage.main(release)
 
 
 if __name__ == "__main__":

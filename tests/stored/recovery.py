@@ -1,14 +1,10 @@
 """Keeps the data folders and backups of a site that is halfway through its second recovery.
 
 They have the stored fields that only a restore sets. `python -m tests.stored` runs this too.
-Each archive has the same moment twice: as the log's entries, and as a checkpoint of the tables.
 """
 
-import shutil
 import sys
-import tarfile
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import date
 from functools import partial
@@ -26,18 +22,16 @@ from farspan.inputs import staging
 from farspan.jobs.api import JobRequest, Resume
 from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
-from farspan.sitelog.machine import COMPACT_RECORDS
 from farspan.specs import ModelSpec
 from tests.campaign.patience import insist
-from tests.stored.survey import KEPT, SITES, anonymous
+from tests.stored.folders import PATIENCE_S, write_archive
+from tests.stored.survey import SITES
 from tests.support.waiting import until
 
 FOLDER = Path(__file__).with_name("recovering")
-FORMS = "entries", "checkpoint"
 EAST, WEST = SITES
 DAY = date(2020, 1, 1)
 REDECLARED = "dropped", "listed"  # east replays rows into one, and only lists the other's
-PATIENCE_S = 300
 
 
 def put(client, dataset, key, **options):
@@ -53,6 +47,10 @@ def erase_a_list(client):
 def load_in_full(client, **options):
     lines = pa.table({"user": ["ann"], "item": [0]})
     return client.ingest("full", lines, full=True, load_id="night", **options)
+
+
+def load_late(client, name="late", **options):
+    return client.ingest("d", pa.table({"user": [name], "item": [0]}), load_id=name, **options)
 
 
 def leave_open(load, client):
@@ -79,11 +77,11 @@ def catch_up(client):
 def recover_under_other_ids(federation, east):
     east.backups.back_up(federation.folder / "store")
     east.rows.erase("d", ["ann"], batch_id="first")
-    east.rows.readmit("d", ["ann"], DAY, "back")
+    east.rows.readmit("d", ["ann"], DAY, "back", purged=True)
     restore(federation, east)
     catch_up(east)
     east.rows.erase("d", ["ann"], batch_id="repeat")
-    east.rows.readmit("d", ["ann"], DAY, "back-again", after="repeat")
+    east.rows.readmit("d", ["ann"], DAY, "back-again", after="repeat", purged=True)
     OperatorClient(east.connection).resume(Resume(rows="reloaded"))
 
 
@@ -97,6 +95,20 @@ def spend_and_renew(east, west):
     OperatorClient(east.connection).renew_exposure("d")
 
 
+def leave_other_notes(federation, east, west):
+    """West shortens a long id. It also keeps the loads of east's old disks, and drops them."""
+    west.rows.erase("d", ["cy"], batch_id="an-id-that-is-too-long-for-a-note-" * 2)
+    federation.snapshot(EAST)
+    load_late(east, "undone")
+    federation.roll_back(EAST)
+    federation.wait_ready(EAST)
+    operator = OperatorClient(east.connection)
+    until(lambda: not all(loss.settlement for loss in operator.losses()), PATIENCE_S)
+    catch_up(east)
+    load_late(east, "undone", replay=True)
+    operator.resume(Resume(rows="reloaded"))
+
+
 def begin_another_recovery(federation, east, west):
     for name in (*REDECLARED, "full"):
         west.rows.create_dataset(name, columns=1)
@@ -106,6 +118,7 @@ def begin_another_recovery(federation, east, west):
     leave_open(load_in_full, east)
     put(east, "full", "meanwhile")
     east.backups.back_up(federation.folder / "store")
+    load_late(east)
     east.rows.erase("d", ["bo"], batch_id="lost")
     for name in REDECLARED:
         west.rows.delete_dataset(name)
@@ -121,37 +134,17 @@ def begin_another_recovery(federation, east, west):
     leave_open(erase_a_list, east)
 
 
-def add_folders(tar, federation, form):
-    nodes, folder = [(s, node) for s in SITES for node in federation.nodes(s)], federation.folder
-    for site in SITES:
-        federation.stop(site)
-    until(lambda: all(federation.state(*node).pid is None for node in nodes), PATIENCE_S)
-    for pattern in "store/*/manifests", *(f"data/*/*/{part}" for part in KEPT):
-        for path in sorted(folder.glob(pattern)):
-            tar.add(path, form / path.relative_to(folder), filter=anonymous)
-
-
 def main(release):
     with tempfile.TemporaryDirectory() as name:
-        archive = Path(name, f"{release}.tar.xz")
         federation = Federation(Path(name, "sites"), SITES, wan=None, threads=1)
-        with federation, tarfile.open(archive, "x:xz") as tar:
+        with federation:
             east, west = (Client(federation.connect(site)) for site in SITES)
             east.rows.create_dataset("d", columns=4)
             recover_under_other_ids(federation, east)
             spend_and_renew(east, west)
+            leave_other_notes(federation, east, west)
             begin_another_recovery(federation, east, west)
-            add_folders(tar, federation, FORMS[0])
-            for site in SITES:
-                federation.start(site)
-            federation.wait_ready()
-            with ThreadPoolExecutor(16) as pool:
-                list(
-                    pool.map(lambda client: client.audit.tap(False), [east, west] * COMPACT_RECORDS)
-                )
-            add_folders(tar, federation, FORMS[1])
-        FOLDER.mkdir(exist_ok=True)
-        shutil.copyfile(archive, FOLDER / archive.name)
+            write_archive(FOLDER / f"{release}.tar.xz", federation, ["store/*/manifests"])
 
 
 if __name__ == "__main__":

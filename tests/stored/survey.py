@@ -30,14 +30,23 @@ def load_history(client, today, value, **options):
     return client.ingest(HISTORY, lines, day_column="at", **night, **options)
 
 
-def add_to_shared_day(client, today, name, value):
+def add_to_shared_day(client, today, name, value, **options):
     lines, day = pa.table({"user": ["ann"], "item": [0], "value": [value]}), today - timedelta(2)
-    return client.ingest(HISTORY, lines, op="add", day=day, load_id=name, correct=True)
+    return client.ingest(HISTORY, lines, op="add", day=day, load_id=name, correct=True, **options)
 
 
 def survey(federation, batch_ids, jobs):
     """`batch_ids` are by site. Nothing in the answer depends on when it is asked for."""
     return {site: _of_site(federation.connect(site), batch_ids[site], jobs) for site in SITES}
+
+
+def narrowed(found, expected):
+    """`found`, without the fields that later releases have added."""
+    if isinstance(found, dict) and isinstance(expected, dict):
+        return {name: narrowed(found[name], expected[name]) for name in found.keys() & expected}
+    if isinstance(found, list) and isinstance(expected, list) and len(found) == len(expected):
+        return list(map(narrowed, found, expected))
+    return found
 
 
 def _of_site(connection, batch_ids, jobs):
@@ -53,7 +62,7 @@ def _of_site(connection, batch_ids, jobs):
         "erasures": [(each.batch_id, each.rows, each.deadline_us) for each in held.erasures],
         "quarantines": client.rows.quarantines(DATASET),
         "models": models,
-        "versions": {model.spec.name: _versions(client, model.spec.name) for model in models},
+        "versions": {model.spec.name: versions_of(client, model.spec.name) for model in models},
         "jobs": [(s.job, s.request, s.state, s.version, s.reason, s.wan_bytes) for s in statuses],
         "ledger": {job: list(client.audit.crossings(job)) for job in jobs},
         "revocations": OperatorClient(connection).revocations(),
@@ -61,7 +70,7 @@ def _of_site(connection, batch_ids, jobs):
     return msgspec.json.decode(msgspec.json.encode(found))
 
 
-def _versions(client, name):
+def versions_of(client, name):
     versions = []
     for summary in client.versions.history(name):
         with client.model(name, summary.version, cache_bytes=0) as model:

@@ -1,7 +1,6 @@
 """This release finishes a recovery that an earlier one began, and forgets nothing that is owed."""
 
 import shutil
-import time
 from datetime import datetime
 
 import pytest
@@ -11,35 +10,29 @@ from farspan.client.operator import OperatorClient
 from farspan.errors import Conflict
 from farspan.jobs.api import Resume
 from farspan.sim.federation import Federation
+from tests.stored.folders import FORMS, PATIENCE_S, start_from
 from tests.stored.recovery import (
     DAY,
     EAST,
     FOLDER,
-    FORMS,
-    PATIENCE_S,
     WEST,
     catch_up,
     erase_a_list,
     load_in_full,
+    load_late,
     put,
     spent,
 )
 from tests.stored.survey import SITES
 from tests.support.waiting import until
 
+ONLY_THE_LOST_ERASURE = r"^[^:;]*dataset d: erasure lost of 1 key, made at \S+\. (?!.* erasure )"
+
 
 def start_at_its_own_time(federation, folder):
     """A day later, the open erasure would be dropped as idle."""
     backed_up = max(folder.glob("store/*/manifests/*")).name.partition("-")[2]
-    offset_s = datetime.fromisoformat(backed_up).timestamp() + 600 - time.time()
-    for site in SITES:
-        federation.kill(site)
-    shutil.rmtree(federation.folder / "data")
-    (folder / "data").rename(federation.folder / "data")
-    for site in SITES:
-        federation.skew_clock(site, offset_s=offset_s)
-        federation.start(site)
-    federation.wait_ready()
+    start_from(federation, folder, datetime.fromisoformat(backed_up).timestamp() + 600)
 
 
 @pytest.mark.parametrize("form", FORMS)
@@ -51,7 +44,7 @@ def test_a_recovery_that_was_under_way_ends_right(archive, form, tmp_path):
         east = Client(federation.connect(EAST))
         operator, rows = OperatorClient(east.connection), east.rows
         catch_up(east)
-        with pytest.raises(Conflict, match=r"dataset d: erasure lost of 1 key, [^;]*$"):
+        with pytest.raises(Conflict, match=ONLY_THE_LOST_ERASURE):
             operator.resume(Resume(rows="reloaded"))
         rows.erase("d", ["bo"], batch_id="lost")
         with pytest.raises(Conflict, match=r"dropped load new.*a robot.*listed load old"):
@@ -62,6 +55,10 @@ def test_a_recovery_that_was_under_way_ends_right(archive, form, tmp_path):
         assert erased.found == 200 and erased.batches_found == erased.batches > 1
         load_in_full(east, replay=True)
         assert [rows.erase("full", [key]).found for key in ("old", "meanwhile")] == [0, 1]
+        if archive.name not in ("0.9.0.tar.xz", "0.10.0.tar.xz"):  # which kept no notes of loads
+            with pytest.raises(Conflict, match="dataset d: load late"):
+                operator.resume(Resume(rows="reloaded"))
+            load_late(east, replay=True)
         losses = operator.resume(Resume(rows="reloaded"))
 
         rows.erase("d", ["ann"], batch_id="new")

@@ -32,6 +32,7 @@ from tests.stored.survey import (
     WINDOWED,
     add_to_shared_day,
     load_history,
+    narrowed,
     survey,
 )
 
@@ -53,15 +54,6 @@ def unpack(archive, folder):
         (folder / name).parent.mkdir(parents=True, exist_ok=True)
         (folder / name).write_bytes(content)
     return json.loads((folder / "expected.json").read_text())
-
-
-def narrowed(found, expected):
-    """`found`, without the fields that later releases have added."""
-    if isinstance(found, dict) and isinstance(expected, dict):
-        return {name: narrowed(found[name], expected[name]) for name in found.keys() & expected}
-    if isinstance(found, list) and isinstance(expected, list) and len(found) == len(expected):
-        return list(map(narrowed, found, expected))
-    return found
 
 
 def test_the_earlier_releases_are_kept():
