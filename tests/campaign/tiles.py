@@ -91,10 +91,13 @@ class Dataset:
     def __init__(self, site, name, window):
         self.site, self.name, self.window, self.client = site, name, window, site.client
         self.random, self.numbers = random.Random(f"{site.seed} {name}"), count()
+        self.changes = []
         self.declare()
 
     def declare(self):
-        self.changes, self.quarantines, self.twins, self.items = [], [], {}, FIRST_ITEMS
+        """Erasures and readmissions outlast a dataset of the name."""
+        self.changes = [change for change in self.changes if change.kind != "load"]
+        self.quarantines, self.twins, self.items = [], {}, FIRST_ITEMS
         days = self.window * WINDOW_DAYS or None
         self.client.rows.create_dataset(self.name, items=ITEMS[: self.items], window_days=days)
         for kind, (how, bound) in MODELS.items():
@@ -134,7 +137,7 @@ class Dataset:
             answer = rows.erase(self.name, list(change.rows), within_s, change.id)
         elif change.kind == "readmit":
             answer = rows.readmit(
-                self.name, list(change.rows), change.dated, change.id, purged=True
+                self.name, list(change.rows), change.dated, change.id, purged=change.purged
             )
         else:
             answer = self.ingest(self.client, change)
@@ -151,7 +154,8 @@ class Dataset:
         with suppress(Conflict, NotFound):  # a correction comes too late, or a key has no row
             if kind in ("erase", "readmit"):
                 keys = self.random.sample(KEYS[:40], 4 if kind == "erase" else 20)
-                self.send(Change(kind, name, {key: {} for key in keys}, dated=load.dated))
+                rows = {key: {} for key in keys}
+                self.send(Change(kind, name, rows, dated=load.dated, purged=True))
             elif kind == "quarantine":
                 lift = (key := pick(KEYS[36:44])) in self.left_out(2**62)
                 record = self.client.rows.quarantine(self.name, key, lift=lift)
