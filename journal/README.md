@@ -58,8 +58,10 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Running 40M x 8M x 200](full-shape.md)
 - [The new engine at full width, thin and at a true 1% fill](true-fill.md)
 - [Figures of releases up to 0.7.0](earlier-figures.md)
+- [Figures of release 0.8.0](figures-of-0.8.0.md)
 - [One site's real share, on real machines](real-share.md)
 - [Rehearsing that share: many machines, checked](rehearsing-a-share.md)
+- [The whole share: a cold job and nights, checked](whole-share.md)
 - [Planning a job without delaying it](job-planning.md)
 - [A cost model that counts today's jobs](cost-model.md)
 - [One memory budget for jobs that run together](jobs-at-once.md)
@@ -521,6 +523,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [The cost of reading a whole version](whole-version-reads.md)
 - [The reader's distribution, and a model away from its site](reader-distribution.md)
 - [Released clients and later nodes](released-clients.md)
+- [Checking the upgrade to 0.11.0](release-0.11.0.md)
 - [Scores that stay comparable](stable-axes.md)
 - [An index for `recommend`](recommendation-index.md)
 
@@ -555,6 +558,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [One proxy process for all links, and nodes forked from one parent](simulator.md)
 - [Checking the promises from outside](fault-campaign.md)
 - [Following the manual from install to upgrade](manual-walk.md)
+- [A second walk through the manual, with an outage and a restore](a-walk-through-the-manual.md)
 - [Changed tests](changed-tests.md)
 - [What the code assumes about its libraries](library-assumptions.md)
 - [A review of the documented limits](limits-review.md)
