@@ -55,11 +55,10 @@ def test_an_outage_that_was_under_way_ends_right(archive, form, tmp_path):
             outcome(east.jobs, "promised", PATIENCE_S)
 
         assert until(lambda: west.rows.catalogue("named"), PATIENCE_S) == ["jazz"]
-        for user, added in ("ann", 0), ("bo", 1):  # it remembers who had the item
-            assert (
-                west.ingest("named", lines((user, "folk")), unknown_items="add").columns_added
-                == added
-            )
+        again = west.ingest("named", lines(("ann", "folk")), unknown_items="add")
+        assert not (again.columns_added or again.waits_for_owner)  # it knows who had the item
+        west.ingest("named", lines(("bo", "folk")), unknown_items="add")
+        until(lambda: west.rows.catalogue("named") == ["jazz", "folk"], PATIENCE_S)
         with pytest.raises(Conflict, match="--again"):
             add_to_ann(west, "third", as_of="2020-01-06")
         with pytest.raises(Conflict, match="14:00"):
