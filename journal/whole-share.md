@@ -8,3 +8,7 @@ Do a cold job and three nights at k = 200 end with right answers on one site's w
 Three things are still unknown: the rounds that nights need at this many rows, a round of six sites at 8M columns, and what waiting for the slowest of 129 machines costs at k = 200.
 
 No smaller cluster answers it. The rows and their tiles take over 2 TB, and each machine has 32 GB of disk whatever its cores, so the share needs 129 of them.
+
+## The plan, written down before the first job began
+
+With four rounds for a large cold job, the model says 751 s for the cold job and 370 s for a night of two rounds, at these machines' speed of 1.6.

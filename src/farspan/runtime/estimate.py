@@ -20,8 +20,9 @@ _MASKED_BYTES, _MOST_MASKED = 3, 48  # per value, up and down; and passes
 # Of an open job. Bits are for each value and exchange, up and down.
 _EXACT_BITS = {"float32": 64.0, "textbook": 128.0}
 _TEXTBOOK_ROUNDS = 30
-_COLD_ROUNDS = 3.3, 6.0  # with a usual spectrum, and with a flat one
-_WARM_ROUNDS = 1.8, 3.3  # the same; the last steps only some directions
+# With a usual spectrum, and with a flat one. By `Layout.small`: a large job's rounds are coarser.
+_COLD_ROUNDS = {True: (3.3, 6.0), False: (4.4, 7.0)}
+_WARM_ROUNDS = 1.8, 3.3  # of any size; the last steps only some directions
 _FAINT = 0.01  # of the mean square, below which an item takes no bits
 _CODED_BITS = {True: 1.95, False: 1.25}  # for each bit above that, by `Layout.small`
 
@@ -107,7 +108,7 @@ def _open(layout: Layout, sites: int, data: Data) -> _Work:
     if flat := _evenness(items, picks) > _FLAT_EVENNESS:
         layout = replace(layout, spectrum=Slope.GENTLE)
     settings, width, warm = layout.settings, min(layout.columns, layout.width), layout.inherited
-    rounds = (_WARM_ROUNDS if warm else _COLD_ROUNDS)[flat]
+    rounds = (_WARM_ROUNDS if warm else _COLD_ROUNDS[layout.small])[flat]
     rounds = _TEXTBOOK_ROUNDS if layout.textbook else rounds
     rounds = rounds if settings.rounds is None else settings.rounds
     if settings.method in _EXACT_BITS:
