@@ -16,6 +16,7 @@ from farspan.algorithm.privacy.sample import SAMPLED_DOSES
 from farspan.algorithm.privacy.start import guessed, sampled
 from farspan.algorithm.privacy.state import Inherited
 from farspan.algorithm.privacy.strips import Strips
+from farspan.algorithm.privacy.sums import Pool
 from farspan.arrays import Array
 from farspan.dataflow.blocks import Block
 from farspan.specs import MAX_PRIVACY_COST
@@ -43,6 +44,7 @@ _MOST_LOOK = 0.12  # the exposure that a look may take if it must
 _LEAD, _LED_ROUNDS = 2e-3, 3  # what a lead may add to the miss, for a night to follow it so far
 _PLANNED = 0.94  # of the usual exposure. The rest is for the looks that large data needs.
 _VARIANCES, _TOTAL, _LEFT = (0.05, 0.08), 0.01, 0.01  # of the exposure, for after the rounds
+_VAGUE_TOTAL = 0.01  # the deviation from which the total is measured as closely as the variances
 
 
 class Found(NamedTuple):
@@ -166,10 +168,9 @@ class _Schedule:
         strips, rounds, outlet = self._strips, self._rounds, self._outlet
         k, m, zeros = strips.k, strips.m, np.zeros(strips.k)
         strips.source.begin("variances")
-        total = self._total
         if not rounds.count:
             w = strips.constant(lambda strip: np.zeros((len(strips.places(strip)), m), "f4"), m)
-            return Found(w, np.zeros(m), zeros, zeros, None, 1, 0, *total, [0.0], 0)
+            return Found(w, np.zeros(m), zeros, zeros, None, 1, 0, *self._total, [0.0], 0)
 
         z, last, likely = rounds.basis.columns(0, min(k, rounds.m)).z, rounds.checked, None
         is_noise = rounds.values[: z.width].sum() > _FLOORED * rounds.history[-1]
@@ -178,6 +179,7 @@ class _Schedule:
         exposure = min(self._for_variances * max(outlet.usual, outlet.planned), 0.9 * outlet.left)
         measured = await rounds.sums.variances(z, rounds.scale(z.width), exposure, likely)
         values, low, high = (np.pad(each, (0, k - z.width)) for each in measured)
+        total = await self._closer_total(min(exposure, outlet.left / 2))
         values = np.r_[values, np.pad(rounds.values[: rounds.m], (0, m - rounds.m))[k:]]
         w = strips.kept((rounds.basis.columns(0, rounds.m) @ np.eye(rounds.m, m)).w)
         await strips.made(w)
@@ -186,6 +188,16 @@ class _Schedule:
         costs = last.residuals, last.miss, last.unseen
         gain = rounds.choice.gain
         return Found(w, values, low, high, *costs, *total, history, gain, rounds.ceiling)
+
+    async def _closer_total(self, exposure: float) -> tuple[float, float]:
+        """And its deviation. Its error is in every share of the variance that a version states."""
+        total, deviation = self._total
+        if deviation <= _VAGUE_TOTAL * total or exposure < _TOTAL * self._outlet.usual:
+            return self._total
+        pool = Pool()
+        pool.add(*self._total)
+        deviation = pool.add(*await self._rounds.sums.squares(exposure))
+        return float(pool.mean), deviation
 
     async def _improve(self, dose: float, shares: Array, bearable: float) -> None:
         """Further rounds, while the result may miss more than that and the allowance lasts.

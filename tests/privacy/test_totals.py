@@ -1,14 +1,12 @@
-"""The total variance of small private nights. See docs/known-issues.md."""
+"""The total variance of small private nights."""
 
 import numpy as np
 
 from farspan.sim.chain import Chain
-from tests.known.test_sites import known
 from tests.privacy.cases.variances import answers
 from tests.privacy.rows import ANY_COST
 
 
-@known("the total is measured with only a hundredth of a night's exposure")
 def test_a_night_on_few_dense_rows_has_its_total_to_about_one_percent():
     errors = []
     for seed in range(4):
