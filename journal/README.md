@@ -121,6 +121,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [What a private job costs](private-cost.md)
 - [How a private night finds what has changed](private-nights.md)
 - [A private job's variances](private-variances.md)
+- [A small night's total variance](a-small-night-s-total.md)
 - [Accuracy and ratings of small private jobs](small-private-jobs.md)
 - [Items that no row has](items-that-leave.md)
 - [What a few long rows can hide from a private job](hidden-crowds.md)
