@@ -9,6 +9,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Why the solver is a merged start and accelerated EM](solver-design.md)
 - [One loop over lazy parts](one-loop.md)
 - [Knowing when to stop](stop-rule.md)
+- [Do nights need a margin?](a-margin-for-nights.md)
 - [Warm starts](warm-starts.md)
 - [Fewer products in an open job](few-products.md)
 - [Spending fewer rounds and bits](rounds-and-bits.md)

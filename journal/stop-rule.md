@@ -136,7 +136,8 @@ A night with little room is not affected: `benchmarks/night.py`'s default has 0.
 A job stops once all of these conditions hold. Flat spectra and near ties take 5 to 20 rounds.
 
 1. The missed variance is under `loss`, as estimated from the residuals, the recent gains and the
-   gap to the last oversampling direction.
+   gap to the last oversampling direction. The estimate [allows for the probes' errors](a-margin-for-nights.md),
+   the more so if a few components have most of the variance.
 2. The loadings of rare items have settled. This is required only in the first three rounds.
 3. Each component is within the contract's limits on variance and angle, and none misses more
    variance than `loss` × 4k times that of the weakest. A component's error reaches every item, so
