@@ -134,3 +134,8 @@ def test_the_evidence_does_not_depend_on_the_level_that_earlier_rounds_sought():
         return search.evidence(now, np.eye(2 * layout.width)[:, layout.width :], 3, True)
 
     assert evidence(1.5) == evidence(3) == pytest.approx(layout.scouts * 4**4 / layout.columns)
+
+
+def test_a_secure_night_waits_for_a_trend_whose_residual_the_probes_understate():
+    outcome = trial(11000655, [hard_inputs.power_law], policy="secure")
+    assert outcome.verdict == "met", outcome

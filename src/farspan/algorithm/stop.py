@@ -167,7 +167,8 @@ def _searched(history: Sequence[Spectrum], room: float, layout: Layout, evidence
     k, now, rounds = layout.k, history[-1], len(history) - 1
     harmless, level = _harmless(now.values, layout), sought(now.values, layout)
     excess = max(room / level - _NO_ROOM, 0) / (1 - _NO_ROOM)
-    rise = REACH * now.residuals if excess else to_gain(now.residuals, gaps(now.values, layout))
+    seen = layout.merges and not excess  # without summaries, most of it may be in a rising spare
+    rise = to_gain(now.residuals, gaps(now.values, layout)) if seen else REACH * now.residuals
     reach = (now.values * (1 + rise))[k:].max()
     if evidence > _PROOF and rounds > 1:
         return bool(reach <= level)
