@@ -63,6 +63,6 @@ These ran at 65175a0f, on new seeds, with the two policies taking turns. The las
 
 **A secure night stopped just before a trend overtook, and missed 2.4%** (trial 11000655, k = 1). The earlier rule does the same. A spare was at 0.80 of the component, on its way to 1.02, and the probes showed about half of its squared residual.
 With little room, the rule trusts a spare's reach by the gap, because the summaries would have seen a strong direction. A secure job has no summaries.
-Allowing every spare 2.5 times its square made open jobs more cautious too, and failed a test of near-ties. Giving only secure jobs the longer reach of 1.2 residuals cures the case, and passed 299 new secure cases. That is commit 02781a3d.
+Allowing every spare 2.5 times its square made open jobs more cautious too, and failed a test of near-ties. Giving only secure jobs the longer reach of 1.2 residuals cures the case, and passed 299 new secure cases. We kept that.
 
 **Sweep case 11000098 is reported as wrong, but keeps the contract.** Its rows have rank 4, and k is 8. A component that states no variance has 2e-12 of the first one's, where the sweep allows 1e-12 and the job's last check 2e-11. We left it.

@@ -148,14 +148,14 @@ class Sweeper:
             await self._verify(mine[copy], copy)
         await self._verify_if_changed({c: mine[c] for c in copies & mine.keys() - trusted.keys()})
         oldest = min(map(epoch_of, waiting), default=math.inf)
-        held_up = [purge for purge in unconfirmed if purge.rewritten_epoch >= oldest]
+        held_up = any(purge.rewritten_epoch >= oldest for purge in unconfirmed)  # and so are all
         if unconfirmed and not held_up:
             for clean in store.caches:
                 await clean()
             await store.table.propose(Swept(node, index))
         # If a disk from before an erasure comes back, its first sweep must be free to delete.
         erased = any(purge.rewritten_epoch >= epoch - 1 for purge in self._rewritten())
-        shares_s = (EPOCH_SHARE * purge.within_us / 1e6 for purge in held_up)
+        shares_s = (EPOCH_SHARE * purge.within_us / 1e6 for purge in unconfirmed if held_up)
         await self._age(epoch, bool(waiting) or erased, min([self._timing.epoch_s, *shares_s]))
 
     async def _check_at_start(self, found: dict[str, str]) -> None:
