@@ -15,6 +15,9 @@ stop their nodes and check all versions in one go, and the first of them logs th
 The first site's last machine destroys its node and that node's disk in night --destroyed. The one
 before it kills its node in night --killed. If another machine is lost, the check cannot begin. Then
 end the script on the others, and start it there again with `--without HOST:PORT --check-at 0`.
+
+In the check, every machine sends to all others at once. With over 100 of them, first give TCP more
+memory, or a connection may stall: journal/whole-share.md has the settings.
 """
 
 import argparse
