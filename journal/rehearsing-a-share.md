@@ -100,4 +100,4 @@ $R drive fed out $P -- $S                                                       
 $M where out/night-0.json --records records                                       # with all records
 ```
 
-The rehearsals had `--rows 429000 --sites 2`. Six sites have never run a round at 8M columns and k = 200.
+The rehearsals had `--rows 429000 --sites 2`. [That run has since been made.](whole-share.md)

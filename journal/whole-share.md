@@ -11,7 +11,7 @@ No smaller cluster answers it. The rows and their tiles take over 2 TB, and each
 
 ## The answer
 
-@ANSWER@
+**All four jobs finished. The cold job took 705 s, and the worst night 446 s.** [The check](#the-check) has their accuracy.
 
 | job | s | rounds | reads | bits per entry | CPU s for 1e9 entries | read from disks | sent within the site | a node's most memory | least free disk, GB |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -29,14 +29,20 @@ It had 129 virtual machines, and each of five sites of 10,000 rows had four. Eac
 The sites were 80 to 250 ms apart, at 50 Mbit/s for each directed pair. Every figure is from one run, with [the rehearsal's commands](rehearsing-a-share.md#the-next-run).
 
 The hosts took 5 to 8% of the median machine's time, and 32 to 42% of the worst one's. Traffic went through tunnels on the same cores. The kernels were compiled beforehand, for Zen 4.
-The earlier tries had Zen 4 machines, whose speed was 1.07 where one of these had 1.6. So **the gain over them is not that of the code alone.** We had modelled 87 minutes for the run from their times, and it took @MINUTES@.
+The earlier tries had Zen 4 machines, whose speed was 1.07 where one of these had 1.6. So **the gain over them is not that of the code alone.** We had modelled 87 minutes for the run from their times, and the jobs had ended after 48.
 
 Staging 143,397 batches took 587 s, and committing 137,253 of them 12 s. All but 2% had been staged after 410 s, and the rest waited for a few slow machines. The nodes used 35 CPU s for 1e9 entries.
-Both stored copies took 1.9 TB, with 78 of the days stored as one. Each night's day of 6.5e9 entries had been staged with them, and took 7 to 9 s to commit. That is not in the nights' times.
+Both stored copies took 1.9 TB, with 80 of the days stored as one. Each night's day of 6.5e9 entries had been staged with them, and took 7 to 9 s to commit. That is not in the nights' times.
 
 ## The check
 
-@CHECK@
+The check made all rows again on 128 machines, and scored them in float64. It took 408 s and 6.0 GB for all four versions.
+It measures what 16 evenly spaced components can still gain in one Krylov step, and interpolates the other 184.
+
+**As it ran, it failed all four answers, with misses of 0.19 to 0.21% where the contract allows 0.1%.** It interpolated the gains as amounts. The first component has 20% of the variance and the next sampled one 1%, so the first one's gain was counted about seven times.
+That fault had been found on small rows just before the run, and 550e6162 mends it by interpolating shares. The machines had the old code, so we had it save its Ritz matrices, and applied the new rule to those: 0.067 to 0.073%.
+
+That leaves a question which only these machines can answer. Components 2 to 13 hold 23% of the variance, and were not sampled. Do they gain what the new rule supposes?
 
 ## Where the time goes
 
@@ -57,7 +63,7 @@ Yet all cores together idled for 38% of the cold job and 51% of that night, and 
 
 | what each would need alone (modelled), s | cold | night |
 | --- | --- | --- |
-| the kernels on quiet cores: 5.3 ns an entry and read, and 10 or 1 ns to lay it out | 125 | 95 |
+| the kernels on quiet cores: 5.3 ns an entry and read, and 10 or 1 ns to lay it out | 126 | 97 |
 | the nodes' measured CPU time, spread evenly | 247 | 129 |
 | the disks, at the 1 GB/s that `job plan` measured | 48 | 46 |
 | the links, if all 30 carried alike | 65 | 12 |
@@ -67,7 +73,7 @@ Yet all cores together idled for 38% of the cold job and 51% of that night, and 
 The network's row is an upper bound, since these tunnels took half the CPU time of the earlier ones, and we did not measure their speed. It is high in a cold job because each node sends sums for all 8M items in every pass.
 
 A night makes 8.5 reads, and 3.8 of them are in its local SVD. That phase is now twice as long as its round, and is the place to look next.
-The leader held no shards, and its loop was still 62 to 69% busy. The lead moved once, during the load, when that machine had slowed to 36%.
+The leader made next to no products, and its loop was still 62 to 69% busy. The lead moved once, during the load, when that machine had slowed to 36%.
 
 ## The faults
 
@@ -83,7 +89,7 @@ Other differences between the nights are as large: the first one's snapshot took
 
 - **The check stalled in its second exchange,** which cost 5 minutes and 20 core-hours. Two of its 8,128 connections lost every retransmission in both directions, while new ones between the same machines worked.
   The machines had passed TCP's memory limit and dropped packets, as each sends 4 MB to all others at once. We had also just removed the small sites' machines, so the cause is not certain.
-  We started the check again with the settings below, and the machine that we watched dropped nothing more. The product's own connections never stalled.
+  We started the check again with the settings below, and the machine that we watched dropped nothing more. We saw no such stall among the nodes.
 
       sysctl net.ipv4.tcp_mem="500000 600000 700000" net.ipv4.tcp_wmem="4096 262144 1048576" net.ipv4.tcp_rmem="4096 2097152 33554432"
 
@@ -101,7 +107,7 @@ We made that change, and committed its predictions, before this run's first job 
 | 9 | night | 1, 2 | 354 | +29% | +29% | -1% | the machines' weight |
 | 65 | cold | 5, 4 | 540 | -28% | -11% | -1% | the rounds |
 | 129 | cold, k = 32 | 5, 4 | 883 | -47% | -38% | -30% | the rounds |
-| 129 | cold | 3, 4 | 705 | @OLD@ | +7% | -13% | nothing |
+| 129 | cold | 3, 4 | 705 | -12% | +7% | -13% | nothing |
 | 129 | night | 1, 2 | 413 | -11% | -11% | -32% | nothing |
 
 **Both new jobs are within 25%, but partly because two errors cancel.** The plan has a round too many, and too little time for the rest: it counts 6.5 reads for a night that makes 8.5.
@@ -115,7 +121,5 @@ The new runs are recorded without their wall times. The earlier private ones are
 
 ## The whole matrix
 
-We did not run it. Six such sites have 1,548 cores. With this run's times, starting them, the load, a cold job, one night and the check would take @WHOLE@ core-hours (modelled), where 750 was the limit.
+We did not run it. Six such sites have 1,548 cores. With this run's times, starting them, the load, a cold job, one night and the check would take about 1,050 core-hours (modelled), where 750 was the limit.
 Each site would do what this one did, so the times should be similar if the rounds are. Still unknown are the rounds and bits of 40M rows, the wait for the slowest of 774 machines, and `private` at this size.
-
-This try took @HOURS@ core-hours.
