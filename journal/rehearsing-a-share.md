@@ -27,6 +27,7 @@ The machines were those of the earlier run, with two vCPUs and a budget of 5.8 G
 **The third night failed its check.** It missed 0.10001% of the variance, and the contract allows 0.1%. All its other figures passed, as did the other four answers.
 The stop rule accepts any estimate up to the limit, with no margin. Nights of one round crept up to that limit, and the last two understated their miss by 5 and 9%. The check's own figure is an estimate from 16 components, so this is near its error.
 The faults are not the likely cause, since a job's bits do not depend on its nodes. We have not changed the rule. A margin of about a fifth would have given these nights a second round.
+Later, the check itself [proved to overstate misses](whole-share.md#the-check) on such rows, so the table's are probably too high. Those answers are gone, and cannot be checked again.
 
 **A lost node cost 105 to 122 s, in the round in which it was lost,** or a third of a night. Both faults came 30 s into that round, and the script caused them by killing the process and deleting its files.
 On nine machines the jobs are bound by the products: the critical path computed for 95% of the cold job. So the cures below cannot explain the gains there, which come from one round less and from quieter hosts.

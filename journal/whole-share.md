@@ -11,7 +11,8 @@ No smaller cluster answers it. The rows and their tiles take over 2 TB, and each
 
 ## The answer
 
-**All four jobs finished. The cold job took 705 s, and the worst night 446 s.** [The check](#the-check) has their accuracy.
+**All four jobs finished. The cold job took 705 s, and the worst night 446 s.** By the corrected check they missed 0.067 to 0.073% of the variance, where the contract allows 0.1%.
+The check as it ran had a known fault, and [failed all four](#the-check).
 
 | job | s | rounds | reads | bits per entry | CPU s for 1e9 entries | read from disks | sent within the site | a node's most memory | least free disk, GB |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -42,7 +43,26 @@ It measures what 16 evenly spaced components can still gain in one Krylov step, 
 **As it ran, it failed all four answers, with misses of 0.19 to 0.21% where the contract allows 0.1%.** It interpolated the gains as amounts. The first component has 20% of the variance and the next sampled one 1%, so the first one's gain was counted about seven times.
 That fault had been found on small rows just before the run, and 550e6162 mends it by interpolating shares. The machines had the old code, so we had it save its Ritz matrices, and applied the new rule to those: 0.067 to 0.073%.
 
-That leaves a question which only these machines can answer. Components 2 to 13 hold 23% of the variance, and were not sampled. Do they gain what the new rule supposes?
+A rule that turns a failure into a pass needs a test of its own. The two rules differ mostly on components 2 to 13, which hold 23% of the variance and were not sampled.
+So we ran the check once more, without its search, on the 16 strongest components. They hold 46%. That took 365 s and 26 core-hours.
+
+| variance missed, % | cold | night | killed | destroyed |
+| --- | --- | --- | --- | --- |
+| the job's own estimate | 0.094 | 0.072 | 0.064 | 0.074 |
+| the old rule, as it ran | 0.188 | 0.199 | 0.206 | 0.207 |
+| **the new rule** | **0.070** | **0.067** | **0.073** | **0.073** |
+| of that, what it supposes of the strongest 16 | 0.041 | 0.048 | 0.048 | 0.049 |
+| those 16, measured | 0.038 | 0.039 | 0.037 | 0.034 |
+| those, with the new rule for the other 184 | 0.066 | 0.059 | 0.062 | 0.059 |
+| those, if all others are as bad as the worst of their 15 samples | 0.097 | 0.083 | 0.081 | 0.080 |
+
+**The measurement bears the new rule out.** The second run printed misses of 0.05 to 0.17%, which mean nothing: the old rule gave the 16th component's gain to each of the 184 weaker ones.
+All these figures are estimates from one Krylov step, which can only understate a component's gain. We measured 30 of the 200 components.
+
+Every other figure passed in both runs. The stated variances were right to 4e-7, the sampled ones within 0.13% of the improved ones, and their angles at most 2.1 degrees.
+The components were orthogonal to 1e-5, the counts of rows and entries were exact, and no mean was off. The strongest direction that the search found outside had at most 0.83 of the last component's variance.
+
+The nights did not creep towards the limit. But the first component's error was never stepped away: it stayed at 0.12 to 0.13% of its variance, which is over a third of each night's miss.
 
 ## Where the time goes
 
@@ -123,3 +143,5 @@ The new runs are recorded without their wall times. The earlier private ones are
 
 We did not run it. Six such sites have 1,548 cores. With this run's times, starting them, the load, a cold job, one night and the check would take about 1,050 core-hours (modelled), where 750 was the limit.
 Each site would do what this one did, so the times should be similar if the rounds are. Still unknown are the rounds and bits of 40M rows, the wait for the slowest of 774 machines, and `private` at this size.
+
+This try took 324 core-hours, and held its machines for 67 minutes.
