@@ -101,6 +101,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 
 - [How the private loop spends its exposure](spending-the-exposure.md)
 - [A cheaper look for rivals](a-cheaper-look.md)
+- [Counting short rows under an epsilon](counting-short-rows.md)
 - [Far rows that no night can see](unseen-far-rows.md)
 - [The exposure budget's books](exposure-budget.md)
 - [One ledger, with two limits](one-ledger.md)

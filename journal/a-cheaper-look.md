@@ -49,8 +49,21 @@ The old mean was no higher only because its last nights had nothing to spend. At
 ## Still wrong
 
 - The check takes each residual to point near the spares, and so states twice the miss that noise has made. Telling such residuals from a trend's is what a year on 150,000 users needs.
-- On small data under a strict epsilon, the sketch now clips up to half of the rows. On Gowalla at an epsilon of 4, which misses 36%, `privacy_cost` was under 0.5% in 3 of 10 draws, with 47 to 64% in `unseen_cost`. It was 17% or more in five draws before, and 9% or more in five that clipped at most a twentieth of the rows.
 - Where the other rows blur a crowd, `possible` leaves them out, so such a crowd counts as ruled out. That is why the two cases above commit at about 1% for a stated 0.6%.
+
+## The sketch clipped too much
+
+On small data under a strict epsilon, 15 / mu² was up to half of the rows. On Gowalla at an epsilon of 4, which misses 36%, `privacy_cost` was then under 0.5% in 3 of 10 draws, with 47 to 64% in `unseen_cost`. It was 17% or more in five draws before.
+That term now clips at most a twentieth of the rows. Five draws then stated 10 to 44%, for a true 20 to 37%.
+
+The symptom has a second cause, which stays. At that epsilon, CiteULike-a gets lines for 10 to 42 items, and all of its miss of 94% lies in the others. One of four draws stated 0.45%, with 89% in `unseen_cost`.
+
+## Why no small rule gives a year
+
+On the fresh seed 7500, in a world of 140 nights, the first refusal came at night 85, and not near 110. Five of the ten nights before it missed 0.50 to 0.60%. Release 0.10.0 was refused on the same rows at night 12, and in every night from 17 until we stopped it at 30, so it did not keep that promise either.
+
+The limit of 10, less a cold job's 1.4, leaves 0.0236 for each of 365 nights. A night of one round spends 0.018 to 0.022, and each second round about 0.07. So at most one night in 13 to 44 may take one, where the check asks for one in about four to six.
+Without them the true miss levels off at 0.4 to 0.65%, and the check states twice that. A higher threshold for second rounds therefore only moves the refusals forward. The check must first tell noise's residuals from a trend's.
 
 ## A lower loss
 

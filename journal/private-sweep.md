@@ -7,7 +7,7 @@ The old private solver passed hundreds of tests of its own parts, and could stil
 ## Decision
 
 `benchmarks/sweep.py` was written from the manual's promises and the known faults' inputs, without reading either solver. It sees only what a version states, and exact PCA of the clipped rows.
-A seed gives a cold job and four nights from one of 25 families, with its own size, k, sites, window and turnover. Seeds under 1000 were used to find faults while the loop was written. Seeds 5000 to 5099 were kept back, and the loop ran on them once. [A later verdict](ruling-out-rivals.md#the-verdict) used 6000 to 6099, so the next needs others again.
+A seed gives a cold job and four nights from one of 25 families, with its own size, k, sites, window and turnover. Seeds under 1000 were used to find faults while the loop was written. Seeds 5000 to 5099 were kept back, and the loop ran on them once. [A later verdict](ruling-out-rivals.md#the-verdict) used 6000 to 6099, and [the last](#the-verdict-on-release-0110) 8000 to 8099, so the next needs others again.
 
 A refused job runs again with its cost accepted, since only that shows whether the refusal was needless. The chain then goes on from the accepted version. A real model would keep its older parent.
 
@@ -117,3 +117,78 @@ The loop refuses under half as many nights, and a night makes 7 reads for 16. It
 **A wrong guess:** the first version hid its fans among at most 1,500 items. The night's search found them in every chain, and so seemed strong enough. It failed as soon as the catalogues had 8,000 or 20,000 items.
 
 The sweep was meant to take 10 minutes on four cores. It takes about 55 CPU minutes, so 14.
+
+## The verdict on release 0.11.0
+
+All runs are of commit 2d7320a0, once each, on seeds that nothing was tuned on. CPU seconds are of a busy machine.
+
+    python benchmarks/sweep.py --first 8000
+
+| Jobs, or median / 90% / most of those that committed | Cold | Warm |
+| --- | --- | --- |
+| Ended in an error | 0 of 100 | 0 of 400 |
+| Variance outside its bound | 0 of 100 | 0 of 400 |
+| Total outside its bound | 0 of 100 | 0 of 400 |
+| Mean outside its bound | 0 of 100 | 1 of 400 |
+| Committed, and missed over 2% | 0 of 88 | 0 of 315 |
+| Committed outside the cost's bound | 0 of 88 | 1 of 315 |
+| Needlessly refused, from 100,000 rows | 1 of 63 | 6 of 223 |
+| Refused | 12 of 100 | 85 of 400 |
+| Refused, from 100,000 rows | 8 of 70 | 57 of 279 |
+| Outside the cost's bound, once accepted | 3 of 12 | 8 of 85 |
+| Committed with a variance twice off | 1 of 88 | 0 of 315 |
+| Committed with overrated items | 0 of 88 | 0 of 315 |
+| Committed with unused items | 0 of 88 | 0 of 315 |
+| Committed without a bound on variances | 4 of 88 | 57 of 315 |
+| Variance missed | 0.05% / 0.27% / 0.49% | 0.08% / 0.39% / 1.72% |
+| Stated cost | 0.10% / 0.53% / 0.69% | 0.20% / 0.72% / 0.99% |
+| Worst variance's error | 0.22% / 1.05% / 184.71% | 0.62% / 2.72% / 26.29% |
+| Its bound | 2.9% / 15.6% / 56.7% | 10.1% / 49.3% / 98.4% |
+| Total's error | 0.00% / 0.02% / 0.31% | 0.03% / 0.17% / 8.02% |
+| The total's bound | 0.0% / 0.2% / 1.0% | 0.3% / 1.7% / 96.9% |
+| Worst mean's error, in `mean_noise` | 0.7 / 1.7 / 2.9 | 0.5 / 1.1 / 2.3 |
+| Rounds | 8 / 11 / 13 | 1 / 3 / 6 |
+| Reads | 20.0 / 27.0 / 31.0 | 6.0 / 11.0 / 22.0 |
+| Bits per loading | 562 / 2259 / 12778 | 121 / 782 / 8005 |
+| Exposure | 1.361 / 2.867 / 4.271 | 0.171 / 0.404 / 1.003 |
+| CPU seconds | 3.6 / 8.1 / 13.6 | 1.4 / 3.1 / 9.3 |
+
+**One target is missed: a night's means left their bound.** In night 3 of seed 8073, a table in which 30 rows go blank, their root mean square error was over 1.5 times `mean_noise`, and the worst 1.9 times. The cause was not traced.
+
+Of the committed jobs, 0.25% are outside the cost's bound, where 1% may be. That is night 4 of seed 8058, a creeping trend, which missed 1.72% and stated 0.91%. Of the large, cheap jobs, 2.4% were refused, where 5% may be.
+Ten of the 11 refused jobs outside the bound are two chains of spikes in 10 rows (8024 and 8049), with most of their miss in `unseen_cost`. The cold job of 8046 commits a variance that is 2.8 times off, and states no bound.
+
+The aims for reads are missed too, on these mostly small jobs: a usual night makes 6, and a usual cold job 20.
+
+### Fresh jobs
+
+    python benchmarks/fresh_jobs.py --first 40000 --jobs 400
+
+It ran in four parts. Of 272 jobs that committed, none was outside the bound. Of 252 cheap jobs, 5 were refused, which is 2.0% where 3% may be. So few jobs show only that the first rate is under 1.1%, with 95% confidence, and the aim is 0.4%.
+The row bound itself cost over 0.2% in 13 jobs, and 8.0% in seed 40247. All 13 were refused for their noise.
+
+### Realistic nights, on real nodes
+
+    python benchmarks/realistic_nights.py thin --seed 7601 --threads 1    # counts: 7602, crowded: 7603
+
+All 45 jobs committed inside their bounds. The worst night missed 0.13% of `thin`, 0.15% of `counts` and 0.27% of `crowded`. Of the 42 nights, 33 took one round and the others two. In all 30 jobs of `thin` and `counts`, the items' ratings were over 0.2 too low.
+
+**A chain of 100 nights on 150,000 users failed on a fresh seed,** [at night 85](a-cheaper-look.md#why-no-small-rule-gives-a-year).
+
+### The reconstruction search
+
+    python -m tests.leak gowalla.npz -k 200 --nights 8 --window 7 --no-processes --secret 12
+
+| | rows recovered | shared lists, from the messages | rows of 2 to 4 items | largest fragment |
+| --- | --- | --- | --- | --- |
+| Gowalla, k = 200, secret 12 | 0 | 14 | 0 of 10,355 | none |
+| Gowalla, k = 208, secret 13: large jobs | 0 | 23 | 1 of 10,355 | none |
+| CiteULike-a, k = 200, secret 11 | 0 | 29 | | 11 of 141 |
+| Its five further draws, by `--redraw 10 --draws 5` | 0 | 28 to 30 | | 44 of 229 |
+
+Release 0.10.0 documented no recovered row, in 50 further draws of each dataset, and a fragment of 31 of 203 items. Today's largest fragment has more items, and is 19% of its row for 15%. Gowalla had no further draws. A run needs up to 13 GB.
+
+### The forecast beside many equal groups
+
+With 200 equal groups in 120,000 rows of 300,000 columns, at k = 200, the forecast still refuses a job for 13.8% or more, where it costs 4.5%.
+After three rounds its values are those of chance (1.85 for 1.84), so the check states a miss of 100%. The forecast takes that for a hopeless job, though the later rounds find the groups.

@@ -154,7 +154,8 @@ follows two more rules, based on the items' noisy counts.
   unresolved. A warm job keeps its parent's items, and adds an
   item once its count has clearly risen. Raising `exposure_limit` can lower this minimum. The counts
   are noisy, so up to 4% of the items in one row get in. The minimum rises where many items have no
-  rows, so that noise lets in few of them.
+  rows, so that noise lets in few of them. Under an `epsilon`, a first job may add the items of
+  [a second count](counting-short-rows.md), under the same minimum.
 - **A row's contribution to all items of under 64 rows is limited as a whole.** If a row has n such
   items, its exposure in each is at most n / 32 or 16 / n of the usual
   amount, whichever is less.
