@@ -9,6 +9,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Why the solver is a merged start and accelerated EM](solver-design.md)
 - [One loop over lazy parts](one-loop.md)
 - [Knowing when to stop](stop-rule.md)
+- [Do nights need a margin?](a-margin-for-nights.md)
 - [Warm starts](warm-starts.md)
 - [Fewer products in an open job](few-products.md)
 - [Spending fewer rounds and bits](rounds-and-bits.md)
@@ -122,6 +123,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [What a private job costs](private-cost.md)
 - [How a private night finds what has changed](private-nights.md)
 - [A private job's variances](private-variances.md)
+- [A small night's total variance](a-small-night-s-total.md)
 - [Accuracy and ratings of small private jobs](small-private-jobs.md)
 - [Items that no row has](items-that-leave.md)
 - [What a few long rows can hide from a private job](hidden-crowds.md)
