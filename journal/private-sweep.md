@@ -153,7 +153,7 @@ All runs are of commit 2d7320a0, once each, on seeds that nothing was tuned on. 
 | Exposure | 1.361 / 2.867 / 4.271 | 0.171 / 0.404 / 1.003 |
 | CPU seconds | 3.6 / 8.1 / 13.6 | 1.4 / 3.1 / 9.3 |
 
-**One target is missed: a night's means left their bound.** In night 3 of seed 8073, a table in which 30 rows go blank, their root mean square error was over 1.5 times `mean_noise`, and the worst 1.9 times. The cause was not traced.
+**One target is missed: a night's means left their bound.** In night 3 of seed 8073, a table in which 30 rows go blank, their root mean square error was over 1.5 times `mean_noise`, and the worst 1.9 times. The cause was not traced. A later change of bits redrew that seed, which now passes.
 
 Of the committed jobs, 0.25% are outside the cost's bound, where 1% may be. That is night 4 of seed 8058, a creeping trend, which missed 1.72% and stated 0.91%. Of the large, cheap jobs, 2.4% were refused, where 5% may be.
 Ten of the 11 refused jobs outside the bound are two chains of spikes in 10 rows (8024 and 8049), with most of their miss in `unseen_cost`. The cold job of 8046 commits a variance that is 2.8 times off, and states no bound.
