@@ -333,3 +333,10 @@ Independent, model-run reviews found these tests weaker after the fixes for 0.9.
 | `exposure/test_{forecast,federation}.py` | Their sites drew a new secret in each run. They now have `rehearsal_seed = 0`, the first that we tried. | **Weaker: they see one draw.** In 1 of 40 draws, a dear job passed its forecast and was refused only at its end. In 1 of 27, the status gave 35.22% for 34.97%, probably because it is not noted again when a job recounts its items. Both are known issues. |
 
 `test_fit.py`'s dear job still rests on one draw. Under one change of bits it missed 4.7% and stated 3.3%, which is outside its bound. Under the next it passed. Other tests on real nodes have not been tried under several draws.
+
+## Changes for the release of 0.11.0
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| `versions/test_alone.py`, the node that is cut off | It now also loses the answers to its own calls. Through those it heard of the deletion in 9 of 79 runs on busy cores, so an expected failure passed. It now does so in none of 200. | The cut is complete, and no check changed. |
+| `stored/test_recoveries.py` | A refusal now lists lost loads too, which broke the test's pattern. | The new pattern still demands exactly one lost erasure, and the test also demands the lost load. |

@@ -51,7 +51,8 @@ async def delete_unheard(site):
     leader = await site.leader()
     node = next(node for node in site.nodes if node != leader)
     await site.hosts[node].log.sync()
-    site.hosts[node].log._replica._network._deliver = lambda messages: None
+    network = site.hosts[node].log._replica._network
+    network._deliver = network._deliver_answers = lambda messages: None
     await eventually(lambda: site.hosts[node].log.leader is None)
     await site.services[leader].drop_before("m", 2)
     return node
