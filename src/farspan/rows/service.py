@@ -421,10 +421,13 @@ class RowService:
         keys.check("row key")
         key_hash = int((await self.host.io(segment.hash_keys, keys))[0])
         await self.host.log.sync()
-        if not request.lift and await self._shards.key_of(dataset, key_hash) is None:
+        row_id = f"{key_hash:016x}"
+        standing = {each.row_id for each in self.quarantines(dataset) if each.until_us is None}
+        is_new = not request.lift and row_id not in standing  # a repeat may follow an erasure
+        if is_new and await self._shards.key_of(dataset, key_hash) is None:
             raise NotFound(f"dataset {dataset} has no row with that key at this site")
         when = astuple(await self._intake.when())
-        change = SetQuarantine(dataset, f"{key_hash:016x}", by, request.reason, request.lift, *when)
+        change = SetQuarantine(dataset, row_id, by, request.reason, request.lift, *when)
         return await self.store.table.propose(change, Quarantine)
 
     def quarantines(self, dataset: str) -> list[Quarantine]:
