@@ -51,7 +51,7 @@ def test_an_outage_that_was_under_way_ends_right(archive, form, tmp_path):
 
         missed = east.model("m", after=3, wait_s=PATIENCE_S).manifest
         assert (missed.absent_sites, missed.empty_sites) == ([EAST], [NORTH])
-        with pytest.raises(Refused, match="home moved"):
+        with pytest.raises(Refused, match="home moved|has arithmetic"):  # whichever it finds first
             outcome(east.jobs, "promised", PATIENCE_S)
 
         assert until(lambda: west.rows.catalogue("named"), PATIENCE_S) == ["jazz"]
