@@ -555,6 +555,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 
 ## Operations and testing
 
+- [Checking the promises of 0.11.0](checking-the-promises-of-0.11.0.md)
 - [Three mismatches of the recorded check](three-mismatches.md)
 - [Running on other people's platforms](platforms.md)
 - [What the status page and the report say under faults](status-page.md)
