@@ -109,6 +109,22 @@ All 3,027 lookups of 300 readers were right at 8M columns, but took 3 s at the m
 One reader alone took 11 ms there. Once lookups are late, clients hedge them: the nodes got 3,111 requests for 1,497 lookups, and in another run spent a quarter of their CPU on new TLS connections.
 So hedging doubles an overload, although it is meant not to. [That has been changed since](serving-versions.md).
 
+## Runs at 8M columns
+
+These are single runs of the command, with checked answers. The first two have `--memory-gib 2` and `3`, `--threads 1` and `--uncapped`.
+
+| k, rows | job | rounds | missed | CPU s | versions, GB | other disk, GB | a node's memory, GB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 6, 1,000 | cold | | 0.019% | 322 | 1.53 | 1.51 | 1.54 |
+| | night | | 0.014% | 399 | 3.06 | 1.40 | 1.73 |
+| 48, 4,000 | cold | 5 | 0.015% | 526 | 7.2 | 10.5 | 2.87 |
+| | night | 6 | 0.013% | 576 | 14.3 | 6.6 | 2.88 |
+| 144, 8,000 | cold | 3 | 0.020% | 1,161 | 21.0 | 11.9 | 7.31 |
+| | night | 3 | 0.021% | 849 | 42.0 | 7.5 | 7.28 |
+
+We scaled from the run at k = 48, and so chose 144 for a disk with 71 GB free, which other work shared. That was too cautious: with more rows and memory, the jobs took fewer rounds and spilled nothing.
+The peak was 50 GB, so k = 200 would have needed about 68.
+
 ## What remains
 
 - **A restart's checkpoint** has 3.5 blocks of float32 at two sites, and a copy of them: 56 GB a site by arithmetic. The plan leaves it out. In int16 it would be half, and change the bits.

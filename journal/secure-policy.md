@@ -60,7 +60,7 @@ Sites could send 8 bits and a checksum for each item, and then more only for the
 - `--method textbook` starts from noise too. On near ties it was refused once after its 300 rounds, where an open job ended.
 - Two fault campaigns (`python -m tests.campaign --policy secure`, seeds 5901 and 5902) had 93 faults and 32 committed jobs, and gave the bits of their twins. The first reported a job over its byte cap by 0.4%.
   The ledgers showed that the job had kept it, and that the checker had counted 511 KB of loads' notes as the job's.
-- [The timings](../docs/performance.md#the-policies-side-by-side) are from real nodes.
+- [The timings](#the-policies-side-by-side) are from real nodes.
 
 ## What failed
 
@@ -99,3 +99,23 @@ A wrong guess: mixing five sites' rows would leave the search with few. It rebui
 A site's key follows from its secret, its rows, the job's settings and the parent version, and every
 mask follows from all sites' keys. A resumed job therefore sends the same messages, and no mask ever
 covers two different values.
+
+## The policies side by side
+
+    python benchmarks/night.py --quick --sites 3 --rows 2e5 --check 16 --policy secure --seed 5901
+
+That is 200,000 x 50,000, or 1e8 entries, at k = 200 and three sites. The policies took turns, with
+the seeds 5901 and 5902, on an AMD EPYC that was very busy, so compare CPU seconds and not wall
+times. All twelve answers passed. The private figures are of the solver of release 0.10.0.
+
+| job | policy | s | CPU s | rounds | bits per entry | variance missed |
+| --- | --- | --- | --- | --- | --- | --- |
+| night | `open` | 8.9, 11.2 | 27, 25 | 1 | 6.3, 6.5 | 0.049, 0.052% |
+| | `secure` | 14.1, 14.9 | 35, 36 | 4 | 19, 19 | 0.050, 0.042% |
+| | `private` | 47.8, 44.2 | 112, 110 | | 12, 12 | 0.97, 1.02% |
+| cold | `open` | 30.7, 30.6 | 102, 97 | 3 | 25, 24 | 0.016, 0.024% |
+| | `secure` | 79.0, 63.9 | 190, 187 | 7 | 145, 145 | 0.016, 0.017% |
+| | `private` | 90.7, 132.7 | 349, 339 | | 76, 76 | 0.95, 0.96% |
+
+A secure job needs less CPU than a private one, but sends the most bytes. A third secure run, with
+the seed 5903, passed too: its cold job took 192 CPU seconds, and its night 63. Large secure jobs have since come to send 25 to 43% fewer bytes.
