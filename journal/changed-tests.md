@@ -336,8 +336,11 @@ Independent, model-run reviews found these tests weaker after the fixes for 0.9.
 
 ## Changes for the release of 0.11.0
 
-| test | change | why it is as strict |
+| test | change | why it is as strict, and what escapes |
 | --- | --- | --- |
 | `versions/test_alone.py`, the node that is cut off | It now also loses the answers to its own calls. Through those it heard of the deletion in 9 of 79 runs on busy cores, so an expected failure passed. It now does so in none of 200. | The cut is complete, and no check changed. |
 | `stored/test_recoveries.py` | A refusal now lists lost loads too, which broke the test's pattern. | The new pattern still demands exactly one lost erasure, and the test also demands the lost load. |
-| `stored/test_outages.py` | A stored job that never committed had to be refused because its home had moved. It may now also be refused for its arithmetic, which any later build has changed. | Both causes are true, and the returning site may find either first, as it did on two cores. The job must still be refused, and the test still checks that this site learns of the new home. |
+| `stored/test_outages.py` | A stored job that never committed had to be refused because its home had moved. It may now also be refused for its arithmetic, which any later build has changed. | Both causes are true, and the returning site may find either first, as it did on two cores. The job must still be refused, and the test still checks that this site learns of the new home. **Weaker:** only `jobs/test_absence.py`, on fresh state, now demands the refusal for a moved home. |
+| `campaign/tiles.py` | Its own record of the rows forgot erasures when a dataset was declared again. | Its comparisons are the same, and forgetting them now fails. |
+
+A second, model-run reading of the seeded tests in `exposure/` found one more gap. A rehearsal's keys do not derive from the snapshot, so those tests would not notice a forecast and its job that pay twice.
