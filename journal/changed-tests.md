@@ -342,5 +342,6 @@ Independent, model-run reviews found these tests weaker after the fixes for 0.9.
 | `stored/test_recoveries.py` | A refusal now lists lost loads too, which broke the test's pattern. | The new pattern still demands exactly one lost erasure, and the test also demands the lost load. |
 | `stored/test_outages.py` | A stored job that never committed had to be refused because its home had moved. It may now also be refused for its arithmetic, which any later build has changed. | Both causes are true, and the returning site may find either first, as it did on two cores. The job must still be refused, and the test still checks that this site learns of the new home. **Weaker:** only `jobs/test_absence.py`, on fresh state, now demands the refusal for a moved home. |
 | `campaign/tiles.py` | Its own record of the rows forgot erasures when a dataset was declared again. | Its comparisons are the same, and forgetting them now fails. |
+| `scores/test_farms.py`, the private site | The first warning had to name the farm's strongest component. Now any may, and every component that is named must list exactly the farm. | The farm lies about evenly in components 1 and 6, and warnings come in the components' order. So the old form failed in 13 of 120 draws. The new checks held in all of them. |
 
 A second, model-run reading of the seeded tests in `exposure/` found one more gap. A rehearsal's keys do not derive from the snapshot, so those tests would not notice a forecast and its job that pay twice.

@@ -149,9 +149,11 @@ def test_a_private_site_finds_a_farm_in_a_first_version(tmp_path):
         sites.fill("plays", X)
         sites.put("plays", keys(150, "bot"), farm(150))
         number = component_of_farm(sites.fit("tastes", "plays", k=8, weighting=DEGREES))
-        assert f"component {number} of" in warnings(sites.here, "tastes")[0]["cause"]
-        found = sites.scores.outliers("tastes", component=number, limit=500)
-        assert sorted(row.key for row in found) == sorted(keys(150, "bot"))
+        named = [int(each["cause"].split()[1]) for each in warnings(sites.here, "tastes")]
+        assert number in named  # usually beside another, which has about as much of the farm
+        for component in named:
+            found = sites.scores.outliers("tastes", component=component, limit=500)
+            assert sorted(row.key for row in found) == sorted(keys(150, "bot"))
 
 
 def test_the_faiss_example_gives_the_picks_of_the_model(sites):
