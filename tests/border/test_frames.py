@@ -160,7 +160,7 @@ def test_a_gateway_outlives_a_peer_that_sends_rubbish(tmp_path, caplog):
         rng = random.Random(0)
         async with world(tmp_path) as w:
             reader, writer, status = await connect(w, "farspan-border/1")
-            assert b" 400 " in status and b"speaks farspan-border/8" in await reader.read(999)
+            assert b" 400 " in status and b"speaks farspan-border/9" in await reader.read(999)
             writer.close()
             for _ in range(60):
                 reader, writer, status = await connect(w)

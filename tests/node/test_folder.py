@@ -10,22 +10,22 @@ from farspan.node.folder import LABEL_FILE, SPARE_LABEL_FILE, claimed
 
 
 def test_a_later_release_s_folder_is_left_alone_whatever_its_label_holds(tmp_path):
-    label = '{"version": 10, "owner": "a/n0"}'
+    label = '{"version": 11, "owner": "a/n0"}'
     (tmp_path / LABEL_FILE).write_text(label)
     config = SimpleNamespace(data_dir=tmp_path, site="a", node="n0")
     with (
-        pytest.raises(BadInput, match="has version 10; this release reads up to 9"),
+        pytest.raises(BadInput, match="has version 11; this release reads up to 10"),
         claimed(config),
     ):
         pass
     assert (tmp_path / LABEL_FILE).read_text() == label
 
 
-@pytest.mark.parametrize("version", [1, 2, 3, 4, 5, 6, 7, 8])
+@pytest.mark.parametrize("version", [1, 2, 3, 4, 5, 6, 7, 8, 9])
 def test_an_older_folder_is_taken_over(tmp_path, version):
     (tmp_path / LABEL_FILE).write_text(f'{{"version":{version},"site":"a","node":"n0"}}')
     with claimed(SimpleNamespace(data_dir=tmp_path, site="a", node="n0")):
-        assert (tmp_path / LABEL_FILE).read_text() == '{"version":9,"site":"a","node":"n0"}'
+        assert (tmp_path / LABEL_FILE).read_text() == '{"version":10,"site":"a","node":"n0"}'
 
 
 def test_a_full_disk_leaves_no_older_spare_that_would_let_its_release_in(tmp_path, monkeypatch):
@@ -43,5 +43,5 @@ def test_a_full_disk_leaves_no_older_spare_that_would_let_its_release_in(tmp_pat
     with claimed(config):
         pass
     monkeypatch.setattr(folder, "FORMAT_VERSION", 8)
-    with pytest.raises(BadInput, match="has version 9"), claimed(config):
+    with pytest.raises(BadInput, match="has version 10"), claimed(config):
         pass

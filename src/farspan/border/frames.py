@@ -16,7 +16,7 @@ from farspan.border.messages import CROSSING_KINDS, MAX_MESSAGE_BYTES, Number
 from farspan.errors import BadInput
 from farspan.specs import Name
 
-PROTOCOL = "farspan-border/8"
+PROTOCOL = "farspan-border/9"
 OTHER_PROTOCOL = "this border speaks"  # begins a refusal, which other releases recognise by it
 
 HEADER = struct.Struct("<BHHH")  # flags, number, bytes of the head, bytes of the whole body

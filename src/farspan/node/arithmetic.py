@@ -12,7 +12,7 @@ from farspan.arrays import noise
 from farspan.sitelog.api import Hardware
 from farspan.steady import name_for_this_boot
 
-VERSION = 30  # raise it with any change to kernels, codec or solver that changes a job's bits
+VERSION = 31  # raise it with any change to kernels, codec or solver that changes a job's bits
 SOURCES = ("arrays", "weighting", "keystream", "kernels", "codec", "dataflow", "sums", "algorithm")
 # No short calculation reaches all that these compile or compress, so their releases must match.
 LIBRARIES = ("numba", "llvmlite", "zstandard")

@@ -15,7 +15,7 @@ from farspan.disk import make_folder, remove_leftovers, sync_path, write_durably
 from farspan.errors import BadInput, Unavailable
 
 # An older folder needs only its label changed, which keeps older releases out of it.
-FORMAT_VERSION = 9
+FORMAT_VERSION = 10
 LABEL_FILE, SPARE_LABEL_FILE = "node.json", "node.spare.json"
 RELABEL_S = 1.0
 OWN_FOLDERS = "sitelog", "rows", "versions", "audit", "messages", "scratch", "tiles", "tap"
