@@ -35,7 +35,7 @@ def test_the_command_s_credentials_reach_the_nodes(port, tmp_path, monkeypatch, 
     with site_in(tmp_path / "old") as site:
         site.declare()
         site.load(0)
-        refusal = run(site, "backup", url, code=75, AWS_SECRET_ACCESS_KEY="wrong-secret")
+        refusal = run(site, "backup", url, code=77, AWS_SECRET_ACCESS_KEY="wrong-secret")
         assert f"cannot write to {url}" in refusal and "wrong-secret" not in refusal
         assert "backup 000001-" in run(site, "backup", url)
         site.load(1)

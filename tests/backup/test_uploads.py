@@ -1,10 +1,11 @@
 """Pruning leaves no part of an unfinished upload in a bucket."""
 
+import shutil
 import ssl
 import threading
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, HTTPServer
-from urllib.parse import parse_qsl, urlsplit
+from urllib.parse import parse_qsl, quote_plus, unquote, urlsplit
 
 import pytest
 
@@ -13,7 +14,7 @@ from farspan.backup.repository import Repository
 from farspan.config import FederationConfig, NodeEntry, SiteEntry
 from farspan.errors import BadInput, Forbidden, Unavailable
 from farspan.transport.authority import Authority
-from tests.backup.staged import backups
+from tests.backup.staged import backups, wipe
 from tests.jobs.stage import on_stage
 
 
@@ -38,8 +39,8 @@ def served(handler, tls=None):
             server.shutdown()
 
 
-def own_authority(folder, monkeypatch):
-    """A server's context, whose certificate only `SSL_CERT_FILE` vouches for."""
+def own_authority(folder, monkeypatch, variable):
+    """A server's context, whose certificate only the file or folder in `variable` vouches for."""
     nodes = {f"n{n}": NodeEntry(address=f"127.0.0.1:{n + 1}") for n in range(3)}
     authority = Authority(
         FederationConfig(sites={"store": SiteEntry(nodes=nodes)}), folder, "store"
@@ -47,15 +48,18 @@ def own_authority(folder, monkeypatch):
     authority.set_up()
     for name in "AWS_CA_BUNDLE", "REQUESTS_CA_BUNDLE":
         monkeypatch.delenv(name, raising=False)
-    monkeypatch.setenv("SSL_CERT_FILE", str(authority.ca_file))
+    (hashed := folder / "hashed").mkdir()
+    shutil.copy(authority.ca_file, hashed / "0123abcd.0")
+    monkeypatch.setenv(variable, str(hashed if variable == "SSL_CERT_DIR" else authority.ca_file))
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(authority.issue_node("n0"))
     return context
 
 
-@pytest.mark.parametrize("secure", [False, True])
+@pytest.mark.parametrize("secure", [None, "SSL_CERT_FILE", "SSL_CERT_DIR"])
 def test_only_the_site_s_own_uploads_are_aborted_on_every_page(monkeypatch, tmp_path, secure):
-    uploads = {"1": "p/eu/files/a", "2": "p/europe/files/c", "3": "p/eu/manifests/b"}
+    uploads = {"1": "p/eu/files/a", "2": "p/europe/\x01 +c", "3": "p/eu/manifests/b +"}
+    listed = {}
 
     class Bucket(BaseHTTPRequestHandler):
         def do_GET(self):
@@ -65,9 +69,12 @@ def test_only_the_site_s_own_uploads_are_aborted_on_every_page(monkeypatch, tmp_
                 (n, key) for n, key in uploads.items() if n > asked.get("upload-id-marker", "")
             ]
             (number, key), *more = later
+            assert asked.get("key-marker") == listed.get(asked.get("upload-id-marker"))
+            listed[number], encoding = key, asked.get("encoding-type", "")
+            key = quote_plus(key) if encoding == "url" else key.replace("\x01", "&#x1;")
             page = (
                 f"<ListMultipartUploadsResult><IsTruncated>{str(bool(more)).lower()}</IsTruncated>"
-                f"<NextKeyMarker>{key}</NextKeyMarker>"
+                f"<EncodingType>{encoding}</EncodingType><NextKeyMarker>{key}</NextKeyMarker>"
                 f"<NextUploadIdMarker>{number}</NextUploadIdMarker>"
                 f"<Upload><Key>{key}</Key><UploadId>{number}</UploadId></Upload>"
                 "</ListMultipartUploadsResult>"
@@ -79,11 +86,11 @@ def test_only_the_site_s_own_uploads_are_aborted_on_every_page(monkeypatch, tmp_
 
         def do_DELETE(self):
             url = urlsplit(self.path)
-            known = url.path == f"/bucket/{uploads.pop(dict(parse_qsl(url.query))['uploadId'])}"
-            self.send_response(204 if known else 400)
+            key = uploads.pop(dict(parse_qsl(url.query))["uploadId"])
+            self.send_response(204 if unquote(url.path) == f"/bucket/{key}" else 400)
             self.end_headers()
 
-    with served(Bucket, secure and own_authority(tmp_path, monkeypatch)) as repository:
+    with served(Bucket, secure and own_authority(tmp_path, monkeypatch, secure)) as repository:
         repository.abort_uploads()
     assert list(uploads) == ["2"]
 
@@ -96,7 +103,11 @@ def test_only_the_site_s_own_uploads_are_aborted_on_every_page(monkeypatch, tmp_
         (403, "AccessDenied", Forbidden),
         (400, "ExpiredToken", Forbidden),
         (404, "NoSuchBucket", BadInput),
-        (400, "NeverSeenBefore", Unavailable),
+        (403, "InvalidObjectState", Forbidden),
+        (400, "AuthorizationHeaderMalformed", Forbidden),
+        (400, "RequestTimeout", Unavailable),
+        (429, "NeverSeenBefore", Unavailable),
+        (502, "NeverSeenBefore", Unavailable),
     ],
 )
 def test_a_store_s_lasting_refusal_asks_for_no_retry(status, code, kind):
@@ -123,3 +134,16 @@ async def test_a_backup_says_so_if_it_may_not_abort_them(stage, store, monkeypat
     monkeypatch.setattr(Repository, "abort_uploads", denied)
     (note,) = (await backups(stage, "b").back_up(store)).notes
     assert "unfinished uploads: access is denied" in note
+
+
+@on_stage()
+async def test_a_restore_needs_no_key_that_can_write(stage, store, monkeypatch):
+    def denied(*_):
+        raise Forbidden("access is denied")
+
+    made = await backups(stage, "b").back_up(store)
+    await wipe(stage, "b")
+    monkeypatch.setattr(Repository, "write", denied)
+    report = await backups(stage, "b").restore(store)
+    assert report.backup.name == made.backup.name
+    assert any("can still add backups: access is denied" in note for note in report.notes)

@@ -18,15 +18,13 @@ from farspan.backup.api import Backup, Location
 from farspan.backup.manifest import NAME_PATTERN, Manifest, serial_of, time_us_of
 from farspan.disk import write_durably
 from farspan.errors import BadInput, FarspanError, Forbidden, NotFound, Unavailable
+from farspan.stores import is_outage
 
 MANIFESTS, FILES, RESTORES = "manifests", "files", "restores"
 S3_TIMEOUT_S = 30.0
 
 _OWN_FILE = re.compile(r"[0-9a-f]{40}|\.[0-9a-f]{16}\.tmp")  # nothing else is ever deleted
 _LASTING_ERRORS = errno.EACCES, errno.EPERM, errno.EROFS, errno.ENOTDIR, errno.EEXIST
-_WRONG_KEY = (  # as pyarrow words it, whose errors of a store have no `errno`
-    "ACCESS_DENIED|SIGNATURE_DOES_NOT_MATCH|INVALID_ACCESS_KEY_ID|ExpiredToken|InvalidToken"
-)
 
 
 class Repository:
@@ -119,10 +117,14 @@ class Repository:
             yield
         except (OSError, ValueError, Unavailable) as error:
             cause = error.__cause__ if isinstance(error, Unavailable) else error
-            lasting = not isinstance(cause, OSError) or cause.errno in _LASTING_ERRORS
-            kind: type[FarspanError] = BadInput if cause and lasting else Unavailable
-            if self.location.s3 and re.search(_WRONG_KEY, str(cause)):
-                kind = Forbidden  # BadInput would let a restore pass over the backup, as damaged
-            elif self.location.s3 and "NO_SUCH_BUCKET" in str(cause):
-                kind = BadInput
-            raise kind(f"cannot {verb} {self.location}: {cause or error}") from error
+            raise self._kind(cause)(f"cannot {verb} {self.location}: {cause or error}") from error
+
+    def _kind(self, cause: BaseException | None) -> type[FarspanError]:
+        if not isinstance(cause, OSError):
+            return BadInput if cause else Unavailable
+        if not self.location.s3:
+            return BadInput if cause.errno in _LASTING_ERRORS else Unavailable
+        if is_outage(cause):
+            return Unavailable
+        # BadInput would let a restore pass over a backup that the store withholds, as damaged.
+        return BadInput if "NO_SUCH_BUCKET" in str(cause) else Forbidden

@@ -17,7 +17,7 @@ from farspan.backup.site import TABLE, Site
 from farspan.backup.transfer import DOWNLOAD, Done, Task, get
 from farspan.border.segments import APPEND, Piece
 from farspan.concurrency import together
-from farspan.errors import BadInput, Conflict, NotFound, Unavailable
+from farspan.errors import BadInput, Conflict, FarspanError, NotFound, Unavailable
 from farspan.failpoints import failpoint
 from farspan.jobs import node_keys
 from farspan.jobs.restores import begin_new_history
@@ -95,7 +95,7 @@ class Restoring:
         name = str(self._site.table.state.restored_us)
         try:
             await self._run(self._repository.write, RESTORES, name, b"")
-        except (BadInput, Unavailable) as error:
+        except FarspanError as error:  # a key that may only read must do for a restore
             self._notes.append(f"old machines that are cut off can still add backups: {error}")
 
     async def _report(self, manifest: Manifest) -> Report:

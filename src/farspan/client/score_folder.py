@@ -28,8 +28,9 @@ from farspan.client.export import make_output_folder
 from farspan.disk import sync_path
 from farspan.errors import EXIT_RETRY, BadInput, Conflict, FarspanError, Unavailable
 from farspan.failpoints import failpoint
-from farspan.inputs.files import File, is_denial, locate, may_pass
+from farspan.inputs.files import File, locate, may_pass
 from farspan.scores.api import Plan
+from farspan.stores import is_denial
 
 ABOUT, SUCCESS, INCOMPLETE = "_farspan.json", "_SUCCESS", "INCOMPLETE"
 _OWN = re.compile(

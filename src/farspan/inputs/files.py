@@ -1,6 +1,5 @@
 """A file or folder, on a local disk or in an object store."""
 
-import errno
 import io
 import os
 import re
@@ -16,19 +15,11 @@ import pyarrow.fs
 from farspan.errors import BadInput
 from farspan.inputs import bzip2
 from farspan.inputs.partitions import Partition
+from farspan.stores import is_disk_fault, is_outage
 
 COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
 VERSION_KEYS = ("ETag", "Last-Modified", "generation")  # as S3, Azure and Google call them
 URL = re.compile(r"(?P<scheme>[a-z][a-z0-9+]*://)(?P<keys>[^/@:]*:[^@]*@)?(?P<rest>[^?]*)(\?.*)?")
-# How the stores' clients word a failure that may pass.
-OUTAGE = (
-    r"AWS Error (NETWORK_CONNECTION|SLOW_DOWN|SERVICE_UNAVAILABLE|INTERNAL_FAILURE|THROTTLING"
-    r"|REQUEST_TIMEOUT)|(?i:status( code)?:? |Error: )(5\d\d|408|429)\b|[Ee]rror sending request"
-    r"|\b(UNAVAILABLE|DEADLINE_EXCEEDED|RESOURCE_EXHAUSTED)\b|Retry policy exhausted|timed out"
-    r"|(decoding|request or) response body|Fail to get a new connection|Connection (refused|reset)"
-)
-DISK_FAULTS = (errno.EIO, errno.ESTALE, errno.ETIMEDOUT, errno.ENOTCONN, errno.EHOSTDOWN)
-DENIED = r"ACCESS_DENIED|PERMISSION_DENIED|Error: 403|AuthorizationPermissionMismatch"
 
 
 class State(NamedTuple):
@@ -169,18 +160,7 @@ def locate(place: str | os.PathLike[str]) -> File:
 
 def may_pass(error: BaseException, name: str) -> bool:
     """Whether it is a failure of the store or disk that holds this path, which a retry may mend."""
-    if URL.fullmatch(name) and re.search(OUTAGE, one_line(error)):
-        return True
-    return isinstance(error, OSError) and error.errno in DISK_FAULTS
-
-
-def is_denial(error: OSError) -> bool:
-    return isinstance(error, PermissionError) or re.search(DENIED, str(error)) is not None
-
-
-def one_line(error: BaseException) -> str:
-    """deltalake breaks its messages at each colon, with a coloured arrow."""
-    return re.sub(r"\s*\x1b\[31m.\x1b\[0m\s*", ": ", str(error))
+    return is_disk_fault(error) or bool(URL.fullmatch(name) and is_outage(error))
 
 
 def _absolute(text: str) -> Path:

@@ -17,12 +17,13 @@ from pyarrow.fs import FileType
 
 from farspan.errors import BadInput
 from farspan.inputs import partitions, unfinished
-from farspan.inputs.files import File, is_denial, locate
+from farspan.inputs.files import File, locate
 from farspan.inputs.manifests import Manifest, check_listed, manifests_in
 from farspan.inputs.partitions import Partition, is_date, is_partition
 from farspan.inputs.roles import is_time, role_of
 from farspan.inputs.truncation import part_gone
 from farspan.inputs.unfinished import SUCCESS
+from farspan.stores import is_denial
 
 DELTA_LOG = "_delta_log"
 # For each table format, the name of something in its folder.

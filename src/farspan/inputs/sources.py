@@ -27,7 +27,7 @@ from farspan.inputs.choice import (
 from farspan.inputs.delimited import open_delimited
 from farspan.inputs.delta import open_delta
 from farspan.inputs.entries import Entries, Source
-from farspan.inputs.files import File, State, locate, may_pass, one_line, shown
+from farspan.inputs.files import File, State, locate, may_pass, shown
 from farspan.inputs.folders import Found, Walker, may_have_failed
 from farspan.inputs.matrix_market import open_matrix_market
 from farspan.inputs.options import Format, ReadOptions, UsersOnly
@@ -40,6 +40,7 @@ from farspan.inputs.tables import open_arrow, open_frame, open_parquet
 from farspan.inputs.threads import map_ahead
 from farspan.inputs.truncation import is_proven_whole, may_be_left_empty
 from farspan.inputs.unfinished import check_no_rewrite
+from farspan.stores import one_line
 
 Shared = dict[str, Any]
 """The fields of `File` that are one object for all files of a load."""

@@ -23,13 +23,14 @@ from farspan.inputs.entries import (
     convert,
     reject,
 )
-from farspan.inputs.files import File, one_line
+from farspan.inputs.files import File
 from farspan.inputs.folders import not_plain
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.partitions import Partition
 from farspan.inputs.roles import ROLES, check_no_times, check_stored, pandas_index
 from farspan.inputs.spelling import spellings_for
 from farspan.inputs.threads import map_ahead
+from farspan.stores import one_line
 
 READ_BYTES = 2**20
 ARROW, PARQUET = b"ARROW1", b"PAR1"  # each file starts and ends so
