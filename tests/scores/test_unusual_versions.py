@@ -18,6 +18,15 @@ def test_unknown_items_count_in_full_where_nearly_all_entries_are_resolved():
     assert score == pytest.approx(1.5)
 
 
+@pytest.mark.parametrize("share", [None, 0.0])
+def test_unresolved_items_are_no_fraud_unless_the_version_shows_that_they_are_rare(share):
+    quality = Quality(
+        missed_estimate=None, residuals=[], history=[], resolved_items=0.1, resolved_entries=share
+    )
+    (score,) = fraud_score(quality, np.zeros((1, 2)), np.zeros(1), np.zeros(1), np.array([20]))
+    assert score == pytest.approx(1)
+
+
 def test_a_version_without_a_mean_finds_a_row_of_rare_items(sites):
     def is_found(centre):
         request = JobRequest(model="rare", settings=SolverSettings(centre=centre), warm=False)

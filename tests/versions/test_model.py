@@ -2,6 +2,7 @@
 
 import json
 import pickle
+import re
 import tracemalloc
 
 import numpy as np
@@ -10,7 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import scipy.sparse
-from msgspec.structs import replace
+from msgspec.structs import fields, replace
 from sklearn.decomposition import PCA
 from sklearn.feature_extraction.text import TfidfTransformer
 from sklearn.frozen import FrozenEstimator
@@ -26,7 +27,7 @@ from farspan.errors import BadInput, NotFound, Unavailable
 from farspan.parameters import Parameters
 from farspan.report.html import render
 from farspan.rows.routes import serve_rows
-from farspan.specs import Cut, RoundTimes, Weighting
+from farspan.specs import Cut, Quality, RoundTimes, Weighting
 from farspan.versions.service import VersionService
 from tests.support.syncs import recording_syncs
 from tests.test_compatible import RELEASED
@@ -346,6 +347,17 @@ def test_the_report_keeps_item_names_as_text(client):
     page = render(client.model("m"))
     assert "&lt;script&gt;alert(1)" in page and "<script" not in page
     assert page.count("data:image/svg+xml") == 5 and "1.5 MB" in page
+
+
+def test_the_report_shows_a_version_whose_optional_figures_are_null(client):
+    model = client.model("m")
+    optional = [each.name for each in fields(Quality) if each.default is None]
+    stated = dict.fromkeys([*optional, "missed_estimate"], 0.5)
+    for name in stated:
+        quality = replace(model.manifest.solution.quality, **stated | {name: None})
+        solution = replace(model.manifest.solution, quality=quality)
+        model.manifest = replace(model.manifest, solution=solution)
+        assert "None" not in re.sub(r'src="[^"]*"', "", render(model))
 
 
 def test_commands(client, tmp_path, capsys):

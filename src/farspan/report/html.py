@@ -137,13 +137,13 @@ def _facts(model: Model) -> str:
         words += f" With all jobs before it, that is {manifest.total_privacy}."
     if quality.resolved_items is not None:
         facts["Items above the noise"] = f"{quality.resolved_items:.1%}"
-        facts["Their share of entries"] = f"{quality.resolved_entries:.1%}"
+        facts["Their share of entries"] = _share(quality.resolved_entries, 1)
     cells = (f"<div><dt>{name}</dt><dd>{value}</dd></div>" for name, value in facts.items())
     return f"<dl>{''.join(cells)}</dl><p>{words}</p>"
 
 
-def _share(share: float | None) -> str:
-    return "not measured" if share is None else f"{share:.3%}"
+def _share(share: float | None, decimals: int = 3) -> str:
+    return "not measured" if share is None else f"{share:.{decimals}%}"
 
 
 def _convergence(manifest: Manifest) -> str:

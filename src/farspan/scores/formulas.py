@@ -118,6 +118,13 @@ def fraud_score(quality: Quality, sums: Array, own: Array, known: Array, given: 
     """
     products = np.einsum("ij,ij->i", sums, sums, dtype=np.float64) - own
     correlation = np.where(known > 1, products / np.maximum(known * (known - 1), 1), _NO_PAIRS)
-    weight = correlation if (quality.resolved_entries or 1) < _MOSTLY_RESOLVED else 1
+    weight = 1 if _is_mostly_resolved(quality) else correlation
     score: Doubles = 1 - correlation + weight * (given - known) / np.maximum(given, 1)
     return score
+
+
+def _is_mostly_resolved(quality: Quality) -> bool:
+    """Whether the version shows that honest rows have few unresolved items. Noise may hide that."""
+    if quality.resolved_entries is None:
+        return quality.resolved_items in (None, 1)
+    return quality.resolved_entries >= _MOSTLY_RESOLVED

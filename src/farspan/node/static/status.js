@@ -235,7 +235,9 @@ function accuracyFacts({ solution: { quality, privacy, secure }, settings, model
     "epsilon of this job": privacy && guarantee({ ...privacy, complete: true }),
     "total epsilon": guarantee(total),
     "items above the noise":
-      resolved == null ? null : `${percent(resolved)}, with ${percent(quality.resolved_entries)} of the entries`,
+      resolved == null
+        ? null
+        : `${percent(resolved)}, with ${percent(quality.resolved_entries) ?? "an unknown share"} of the entries`,
     exposure: quality.exposure?.toPrecision(3),
   };
 }
