@@ -90,7 +90,8 @@ Policy = Literal["private", "masked", "secure", "open"]
 NOISY = "private", "masked"  # the policies that add noise, and so have a budget
 WITHOUT_NOISE = (
     "have every site choose a policy without noise, under which exact totals can reveal rows: "
-    "secure, which masks the sums of three or more sites (--policy secure), or open (--policy open)"
+    "secure, which masks the sums of three or more sites, or open. A deployment sets that in its "
+    'configuration, as in policy = "secure", and `farspan fit` takes --policy secure'
 )
 FEWEST_SECURE_SITES = 3  # with two, each could take its own part from a total
 
