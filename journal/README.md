@@ -490,6 +490,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [An erasure from all datasets missed one that a restore had lost](bug-erasure-from-all-missed-a-dataset.md)
 - [One backup by clocks that were behind had all earlier ones pruned](bug-slow-clocks-pruned-backups.md)
 - [The repeat of a deleted dataset's erasure looked like a new one](bug-repeated-erasure-looked-new.md)
+- [A store's refusals passed for outages, or failed a finished restore](bug-a-store-s-refusals.md)
 - [The audit ledger hid the gap that a restore leaves](bug-the-audit-ledger-hid-its-gap.md)
 - [A wiped home answered a renewal before it knew of its loss](bug-a-wiped-home-renewed.md)
 - [A restored site asked for an erasure that it had](bug-a-held-erasure-stayed-listed.md)
@@ -538,6 +539,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Readers' rows were scored wrongly, or not at all](bug-readers-rows.md)
 - [A plain rollback chose a version that had been rolled back before 0.2.0](bug-rollback-to-a-left-version.md)
 - [SIGTERM during an export left no model](bug-signal-during-export.md)
+- [Aligned scores and drift followed the number of users](bug-units-follow-the-users.md)
+- [Null figures were read as numbers](bug-null-figures-were-read-as-numbers.md)
 - [Held-back versions turned good, and "latest" stuck](bug-verdicts-of-versions.md)
 
 </details>

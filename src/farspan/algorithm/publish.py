@@ -22,6 +22,7 @@ from farspan.errors import Refused
 from farspan.kernels import dense
 from farspan.parameters import Parameters
 from farspan.plain import as_read, packed
+from farspan.rescaling import spread_unit, unit_by_variances
 from farspan.specs import Privacy, Quality, Solution
 
 FLOAT32_RANGE = 1e3  # of variances, beyond which float32 leaves the first in the last's residual
@@ -128,7 +129,10 @@ async def publish(
         largest = extreme([row for reply in replies for row in reply])
         axes = await site.compute(orient, largest, along[:, : parent.k] if parent else None)
         if parent:
-            both_variances = variances(found.values), parent.explained_variance + spared
+            own = variances(found.values)
+            furthest = spread_unit(job.model.weighting, columns.entries, parent.entries)
+            unit = unit_by_variances(own, parent.explained_variance, furthest)
+            both_variances = [v / (unit * unit) for v in own], parent.explained_variance + spared
             axes = replace(axes, most_drift=await site.compute(_most_drift, along, *both_variances))
         if axes.overlap and found.along_parent is not None:
             shares = found.along_parent / (spread * columns.scale**2 or 1)

@@ -22,9 +22,11 @@ from farspan.client.fitted import Fitted, ItemVectors, VectorRuns
 from farspan.client.matrices import Rows
 from farspan.disk import write_durably
 from farspan.errors import BadInput, Conflict
-from farspan.parameters import Floats
+from farspan.parameters import Floats, Parameters
+from farspan.rescaling import spread_unit, unit_by_variances, within
 from farspan.scores.formulas import ZERO_VARIANCE, user_vectors
 from farspan.specs import Weighting
+from farspan.weighting import item_divisors
 
 SAMPLE_ITEMS = 2**15
 LEAST_SHARE_IN_USE = 0.15  # of the axes' variance; below it, the rotation is mostly chance
@@ -38,6 +40,14 @@ _RANK_TOLERANCE = 1e-6
 _TINY = np.finfo(float).tiny
 
 
+class Scale(msgspec.Struct, frozen=True):
+    """Under an item power, the units of the version that the sample is from."""
+
+    entries: int
+    divisors: list[float]  # of the sample's items
+    unit: float  # its scores over those on the axes, which differ once the axes are renewed
+
+
 class Origin(msgspec.Struct, frozen=True, kw_only=True):
     """Whose axes they are, and the items of their sample."""
 
@@ -47,6 +57,7 @@ class Origin(msgspec.Struct, frozen=True, kw_only=True):
     version: int
     weighting: Weighting
     items: list[str | int]
+    scale: Scale | None = None
 
 
 class Axes(NamedTuple):
@@ -83,6 +94,8 @@ class Axes(NamedTuple):
 class Aligned(FittedTransformer):
     """Made by `Model.aligned_to`. It pickles, with its model."""
 
+    _unit = 1.0  # of the model's scores, in those of the axes
+
     def __init__(self, model: Fitted, axes: Axes) -> None:
         origin, spec = axes.origin, model.manifest.model
         if (origin.dataset, origin.weighting) != (spec.dataset, spec.weighting):
@@ -96,6 +109,8 @@ class Aligned(FittedTransformer):
         columns = model.names.columns(origin.items, allow_unknown=True)
         known = columns < model.n_features_in_
         new, old = model.lookup_columns(columns[known]), axes.loadings.astype(np.float64)
+        self._unit = unit = _unit(model, axes, known, new)
+        new = new._replace(mean=new.mean / np.float32(unit))
         # Corrected so that the sample's sums are exact for whatever lies in the old span.
         weighted = old * axes.weights[:, None]
         duals = weighted @ np.linalg.pinv(old.T @ weighted, _RANK_TOLERANCE, True) @ axes.gram
@@ -119,21 +134,20 @@ class Aligned(FittedTransformer):
         more = overlap * (scales - 1) @ directions.T @ axes.gram
         more *= _may_stand_for(model.explained_variance_, axes.variance)
         u, gains, vt = np.linalg.svd(overlap + more @ directions, full_matrices=False)
-        self.rotation_: Doubles = u * gains.clip(max=1) @ vt @ directions.T @ axes.gram
+        turn = u * gains.clip(max=1) @ vt @ directions.T @ axes.gram
+        self.rotation_: Doubles = turn / unit
         """(the model's k, k): the scores are `model.transform(rows) @ rotation_ + offset_`."""
         before = axes.mean[known]
         risen = np.minimum(_decline(has, had), _decline(new.mean, before))
         moved = (new.mean - before) * np.interp(gone[known], _LEAVING, (1, 0))
         # Where items take each other's place, means that only follow the loadings shift no score.
         beyond = new.mean * (1 - risen) - before * (1 - gone[known])
-        stayed = (axes.weights[known] * (risen < _ARRIVED)) @ _squares(
-            new.components @ self.rotation_
-        )
-        arrived = 1 - stayed / max(np.square(self.rotation_).sum(), _TINY)
+        stayed = (axes.weights[known] * (risen < _ARRIVED)) @ _squares(new.components @ turn)
+        arrived = 1 - stayed / max(np.square(turn).sum(), _TINY)
         replaced = min(arrived, left.trace() / max(axes.gram.trace(), _TINY))
         moved += np.interp(replaced, _REPLACING, (0, 1)) * (beyond - moved)
         self.offset_: Doubles = axes.offset + moved @ duals[known]
-        self.kept_: Doubles = np.square(self.rotation_).sum(axis=0)
+        self.kept_: Doubles = np.square(turn).sum(axis=0)
         """(k,): from 1 if the model still has an axis, down to 0 if its scores are now constant."""
 
     def __repr__(self) -> str:
@@ -141,7 +155,7 @@ class Aligned(FittedTransformer):
 
     def axes(self) -> Axes:
         """The same axes in terms of this version's items, for when the first ones have left."""
-        axes = sample(self.model, self.rotation_)
+        axes = sample(self.model, self.rotation_ * self._unit, self._unit)
         origin = msgspec.structs.replace(axes.origin, version=self.axes_version)
         return axes._replace(origin=origin, variance=self._variance, offset=self.offset_)
 
@@ -180,7 +194,7 @@ class Aligned(FittedTransformer):
 
     def _vector_runs(self, standardise: bool) -> VectorRuns:
         for columns, own in self.model.vector_runs(standardise):
-            loadings = self.of_loadings(own[:, :-1])
+            loadings = self.of_loadings(own[:, :-1]) * np.float32(self._unit**2)
             last = own[:, -1] - loadings @ self.offset_  # which the users' vectors include
             yield columns, np.column_stack([loadings, last.astype(np.float32)])
 
@@ -191,7 +205,7 @@ class Aligned(FittedTransformer):
         return self.model._row_labels(rows)
 
 
-def sample(model: Fitted, rotation: Doubles | None = None) -> Axes:
+def sample(model: Fitted, rotation: Doubles | None = None, unit: float = 1.0) -> Axes:
     """A model's axes, times any `rotation`, by priority sampling in one pass over its blocks."""
     k = model.n_components_ if rotation is None else rotation.shape[1]
     rng, gram, bar = np.random.default_rng(0), np.zeros((k, k)), 0.0
@@ -213,16 +227,42 @@ def sample(model: Fitted, rotation: Doubles | None = None) -> Axes:
         if sum(len(part[0]) for part in kept) > 2 * SAMPLE_ITEMS:
             kept = [highest()]  # type: ignore[list-item]
     _, columns, loadings, mean = highest()
-    spec = model.manifest.model
+    spec, scale = model.manifest.model, None
+    if spec.weighting.powers[1]:
+        divisors = _divisors(model, model.lookup_columns(columns))
+        scale = Scale(model.manifest.solution.entries, divisors.tolist(), unit)
     origin = Origin(
         model=spec.name,
         dataset=spec.dataset,
         version=model.version,
         weighting=spec.weighting,
         items=list(model.names.of(columns.tolist())),
+        scale=scale,
     )
     weights = np.maximum(bar / _squares(loadings), 1)
+    mean = mean / np.float32(unit)
     return Axes(origin, loadings, mean, weights, gram, model.explained_variance_, np.zeros(k))
+
+
+def _divisors(model: Fitted, items: Parameters) -> Doubles:
+    assert items.idf is not None
+    return item_divisors(items.idf, model.n_samples_, model.manifest.model.weighting)
+
+
+def _unit(model: Fitted, axes: Axes, known: NDArray[np.bool_], items: Parameters) -> float:
+    """By how the weights of the axes' items have changed: the median, by their loadings."""
+    if (scale := axes.origin.scale) is None or not known.any():
+        return 1.0
+    ratios = np.array(scale.divisors)[known] / _divisors(model, items)
+    order = np.argsort(ratios, kind="stable")
+    shares = np.cumsum((axes.weights * _squares(axes.loadings))[known][order])
+    median = float(ratios[order[np.searchsorted(shares, shares[-1] / 2)]])
+    weighting, solution = axes.origin.weighting, model.manifest.solution
+    step = within(median, spread_unit(weighting, solution.entries, scale.entries))
+    if weighting.row_norm == "clip":  # the rows that are clipped do not follow the weights
+        before = np.sort(axes.variance)[::-1] * scale.unit**2
+        step = unit_by_variances(solution.explained_variance, before.tolist(), step)
+    return scale.unit * step
 
 
 def _squares(rows: Floats | Doubles) -> Doubles:

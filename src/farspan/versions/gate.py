@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from farspan.arrays import Array
+from farspan.rescaling import spread_unit, unit_by_variances
 from farspan.specs import SKETCH_PROBES, Solution
 from farspan.versions.api import Manifest
 
@@ -27,7 +28,8 @@ def measured(manifest: Manifest, parent: Manifest) -> Manifest:
     Without sketches, a new direction may have come from nothing or from a near-tie. The job's
     `most_drift` then stays, and the drift is None if that is far above what can be seen.
     """
-    new, old = manifest.solution, parent.solution
+    old = parent.solution
+    new = _in_units_of(old, manifest)
     assert new.overlap is not None
     rows = np.frombuffer(new.overlap, "<f4").reshape(-1, old.k).astype(np.float64)
     (overlap, shares), before = np.split(rows, [new.k]), np.array(old.explained_variance)
@@ -38,9 +40,20 @@ def measured(manifest: Manifest, parent: Manifest) -> Manifest:
         seen, most = max(seen, _risen(overlap, new, old)), None
     return replace(
         manifest,
-        solution=replace(new, overlap=None, most_drift=most),
+        solution=replace(manifest.solution, overlap=None, most_drift=most),
         drift=None if most and most > seen + _MOST_UNSEEN else round(seen, _DIGITS),
         row_changes=_row_changes(new, old),
+    )
+
+
+def _in_units_of(old: Solution, manifest: Manifest) -> Solution:
+    new = manifest.solution
+    furthest = spread_unit(manifest.model.weighting, new.entries, old.entries)
+    unit = unit_by_variances(new.explained_variance, old.explained_variance, furthest)
+    return replace(
+        new,
+        explained_variance=[each / (unit * unit) for each in new.explained_variance],
+        total_variance=new.total_variance / (unit * unit),
     )
 
 
