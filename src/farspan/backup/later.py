@@ -10,6 +10,7 @@ from farspan.jobs import changes, notes
 from farspan.jobs.erasure_order import lost_of, notes_of
 from farspan.jobs.lost_erasures import all_bars, bars_of
 from farspan.jobs.recovery import name_of
+from farspan.rows.state import FOREVER_US
 
 TABLES = {"erasure_notes", notes.TABLE, "exposure", "revoked", "rows"}
 
@@ -30,6 +31,13 @@ def keep_spent(restored: States, later: States) -> None:
         notes.keep(restored[notes.TABLE], key, kept)
 
 
+def keep_owed(restored: States, empty: States) -> None:
+    """The site that has told the empty one of some lost changes may be gone by now."""
+    heard = (each for each in empty["jobs"].recovery.lost_changes if each.dataset)
+    lost = changes.not_held(restored["rows"].ledgers.values(), heard, FOREVER_US)
+    restored["jobs"].recovery.owe_changes(lost)
+
+
 def owe(restored: States, later: States, backup: str) -> None:
     """A later backup counts like a site that remembers."""
     recovery, rows = restored["jobs"].recovery, restored["rows"]
@@ -37,11 +45,12 @@ def owe(restored: States, later: States, backup: str) -> None:
         lost = lost_of(notes_of(bars), bars_of(rows, name_of(dataset)), recovery.settled)
         recovery.owe(dataset, f"backup {backup}", lost)
     for ledger in later["rows"].ledgers.values():
-        noted = changes.loads_of(ledger) + changes.batches_of(ledger)
-        recovery.owe_changes(changes.not_held(rows.ledgers.values(), noted))
+        noted = changes.all_of(ledger, changes.Span(most=notes.KEPT))
+        recovery.owe_changes(changes.not_held(rows.ledgers.values(), noted, FOREVER_US))
         own = rows.ledgers.get(ledger.dataset.name)
         if not own or own.dataset.id not in (ledger.dataset.id, *ledger.former_ids):
             recovery.later_datasets.append(ledger.dataset)
+    recovery.owe_changes(changes.deletions_of(later["rows"]))
     recovery.later_datasets = [
         each
         for each in dict.fromkeys(recovery.later_datasets)

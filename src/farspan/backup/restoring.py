@@ -248,7 +248,9 @@ class Restoring:
         await self._copy_ledger(body)
         states["border"].tap = False  # its admin may have turned it off since
         entry = await restoring.skip_past(log.restoring, attempt, Entry(body.index, body.time_us))
-        later.keep_spent(states, {name: log.parse(name, dump) for name, dump in log.dump().items()})
+        empty = {name: log.parse(name, dump) for name, dump in log.dump().items()}
+        later.keep_spent(states, empty)
+        later.keep_owed(states, empty)
         begin_new_history(states["jobs"], services, body.time_us, entry)
         states[TABLE].restored_us, states[TABLE].restored_from = entry.time_us, manifest.summary()
         states[TABLE].backed_up_us = manifest.head.time_us

@@ -129,7 +129,7 @@ class CatchingUp:
                     logger.warning("site %s has another dataset %s: %s", peer, dataset.name, error)
         if site.state.history.losses:
             await self._erasures.recall(peer, standing.recovering)
-        if site.state.history.open_loss():
+        if site.state.history.losses and peer in site.state.unasked:
             await self._changes.recall(peer)
         witnessed = await site.border.call(peer, EXPOSURE, None)
         for name, seen in witnessed.items():

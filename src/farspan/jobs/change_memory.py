@@ -4,34 +4,39 @@ So a site that has lost some cannot resume as reloaded without them. Machines th
 replaced leave notes of all that they acknowledged, and the site that takes those passes them on.
 """
 
-from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from datetime import date
 from functools import partial
+from itertools import chain
 
+import msgspec
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
+from msgspec.structs import replace
 
 from farspan.concurrency import Backoff
 from farspan.errors import FarspanError, Unavailable
-from farspan.jobs import changes
-from farspan.jobs.changes import NOTED, Change
+from farspan.jobs import changes, lost_changes
+from farspan.jobs.changes import NOTED, SOURCES, Change, Kind, Span, by_time
 from farspan.jobs.commands import OweChanges
 from farspan.jobs.erasure_memory import ErasureMemory
-from farspan.jobs.lost_erasures import NAMED
 from farspan.jobs.notes import TIMEOUT_S, Notes, Page, Topic
 from farspan.jobs.site import SiteServices
 from farspan.jobs.state import drop_key
 from farspan.jobs.telling import Teller
-from farspan.rows.expiry import day_of
-from farspan.rows.state import Ledger
+from farspan.rows.state import FOREVER_US, Ledger
 from farspan.transport.api import Method
 
-LOADS, BATCHES, SETTLED, STRAYS = "loads", "batches", "settled", "strays"
+LOADS, BATCHES, SETTLED, DROPPED = "loads", "batches", "settled", "dropped"
+STRAYS, PASSED = "strays", "passed"  # of replaced machines, before and after the site has heard
+TOPICS: dict[str, Kind] = {
+    LOADS: "load",
+    BATCHES: "batch",
+    "quarantines": "quarantine",
+    "readmissions": "readmission",
+}
+IDS_A_NOTE = 22
 
 Stamps = dict[str, int]
 """A position: by `drop_key`, the stamp up to which it has all changes."""
-Source = Callable[[Ledger, int, int], list[Change]]
-SOURCES: dict[str, Source] = {LOADS: changes.loads_of, BATCHES: changes.batches_of}
 
 PASS_ON: Method[Page, None] = Method("jobs.stray_notes", Page, None)
 
@@ -39,10 +44,13 @@ PASS_ON: Method[Page, None] = Method("jobs.stray_notes", Page, None)
 class ChangeMemory:
     def __init__(self, site: SiteServices, notes: Notes, erasures: ErasureMemory) -> None:
         self._site, self._notes, self._erasures = site, notes, erasures
-        for name, source in SOURCES.items():
-            notes.topics[name] = Topic(self._marked, partial(self._between, source))
-        notes.topics[SETTLED] = Topic(
-            lambda _peer: site.state.recovery.settled_changes, lambda _, own: self._sealed(own)
+        for name, kind in TOPICS.items():
+            between, heads = partial(self._between, kind), partial(self._heads, kind)
+            notes.topics[name] = Topic(self._marked, between, heads)
+        notes.topics[SETTLED] = Topic(self._settled, self._sealed_ids, whole=True)
+        notes.topics[DROPPED] = Topic(
+            lambda _peer: dict(site.rows.store.state.deletions),
+            lambda *_: self._sealed(changes.deletions_of(site.rows.store.state)),
         )
         site.leave_strays, site.pass_strays_on = self._leave_strays, self._try_to_pass_on
         site.serve(PASS_ON, self._take_strays)
@@ -50,19 +58,17 @@ class ChangeMemory:
         site.host.log.while_leader("jobs.pass_strays_on", passing.run)
 
     def is_noted(self, peer: str, dataset: str, time_us: int) -> bool:
-        """On the leader: whether a site has the note of the load or quarantine of that stamp."""
+        """On the leader: whether a site has the note of the change of that stamp."""
         ledger = self._site.rows.store.state.ledgers.get(dataset)
         told = self._notes.told(peer, LOADS) or {}
         return not ledger or told.get(drop_key(ledger.dataset), 0) >= time_us
 
     async def recall(self, peer: str) -> None:
-        """During a loss: owe what a site remembers, and this one lacks."""
-        pages = await self._notes.recall(peer, [*SOURCES, SETTLED])
-        if not any(pages.values()):
-            return
-        settled, noted = await self._opened(peer, pages[SETTLED], pages[LOADS] + pages[BATCHES])
-        lost = changes.not_held(self._ledgers(), [each for each in noted if each.dataset])
-        await self._owe(peer, lost, [each for each in settled if each.dataset], reopens=False)
+        """Owe what a site remembers, and this one lacks. After a resumption that is a new loss."""
+        pages = await self._notes.recall(peer, [*TOPICS, DROPPED, SETTLED, STRAYS, PASSED])
+        if any(pages.values()):
+            settled, strays = pages.pop(SETTLED), pages.pop(STRAYS) + pages.pop(PASSED)
+            await self._take(peer, list(chain(*pages.values())), strays, settled)
 
     def _ledgers(self) -> list[Ledger]:
         return list(self._site.rows.store.state.ledgers.values())
@@ -72,52 +78,79 @@ class ChangeMemory:
         datasets = (ledger.dataset for ledger in self._ledgers())
         return {drop_key(each): self._site.marked_us(peer, each.name) for each in datasets}
 
-    def _between(self, source: Source, start: Stamps | None, end: Stamps) -> list[bytes]:
-        return self._sealed(self._newest([source], start or {}, end))
+    def _between(self, kind: Kind, start: Stamps | None, end: Stamps) -> list[bytes]:
+        found = self._newest(kind, start or {}, end, NOTED)
+        return self._sealed(sorted(found, key=by_time)[-NOTED:])
 
-    def _newest(self, sources: Iterable[Source], start: Stamps, end: Stamps) -> list[Change]:
-        found: list[Change] = []
+    def _heads(self, kind: Kind, end: Stamps) -> list[bytes]:
+        """Each dataset's newest note, also of its lost changes. It points to all the others."""
+        owed = sorted(self._site.state.recovery.lost_changes, key=by_time)
+        lost = {each.dataset: each for each in owed if each.kind == kind and each.dataset}
+        return self._sealed([*self._newest(kind, {}, end, 1), *lost.values()])
+
+    def _newest(self, kind: Kind, start: Stamps, end: Stamps, most: int) -> list[Change]:
+        found, back_us = list[Change](), self._site.back_since_us()
         for ledger in self._ledgers():
             key = drop_key(ledger.dataset)
-            for source in sources:
-                found += source(ledger, start.get(key, 0), end.get(key, 0))
-        return sorted(found, key=lambda each: each.time_us)[-NOTED:]
+            found += SOURCES[kind](ledger, Span(start.get(key, 0), end.get(key, 0), most))
+        return [replace(each, replayed=each.time_us > back_us) for each in found]
 
     def _sealed(self, own: list[Change]) -> list[bytes]:
         cipher = AESSIV(self._erasures.secret) if own else None
         return [each.sealed(cipher) for each in own] if cipher else []
 
-    async def _opened(self, peer: str, *pages: list[bytes]) -> list[list[Change]]:
+    def _settled(self, peer: str) -> list[int] | None:
+        """None while the other site's list may be the newer one."""
+        site, history = self._site, self._site.state.history
+        is_sure = not (history.open_loss() or site.may_be_restored() or peer in site.unchecked_by())
+        return site.state.recovery.settled_ids if history.losses and is_sure else None
+
+    def _sealed_ids(self, _start: object, ids: list[int] | None) -> list[bytes]:
+        """There is one even for an empty list, which must take the old one's place too."""
+        if ids is None:
+            return []
+        ids, cipher = sorted(self._site.state.recovery.all_settled()), AESSIV(self._erasures.secret)
+        parts = (ids[first : first + IDS_A_NOTE] for first in range(0, len(ids) or 1, IDS_A_NOTE))
+        return [changes.seal(msgspec.msgpack.encode(part), cipher, b"ids") for part in parts]
+
+    async def _take(self, peer: str, noted: Page, strays: Page, settled: Page) -> None:
+        site, io = self._site, self._site.host.io
         secrets = await self._erasures.secrets_with(peer, TIMEOUT_S)
         ciphers = [AESSIV(secret) for secret in secrets if secret]
-        return await self._site.host.io(
-            lambda: [[Change.opened(sealed, ciphers) for sealed in page] for page in pages]
+        ids = await io(_opened_ids, settled, ciphers)
+        notes, strange = await io(
+            lambda: [[Change.opened(each, ciphers) for each in page] for page in (noted, strays)]
         )
-
-    async def _owe(
-        self, peer: str, lost: list[Change], settled: list[Change], reopens: bool
-    ) -> None:
-        site = self._site
-        if lost or settled:
-            await site.propose(OweChanges(site.name, peer, site.peers, lost, settled, reopens))
+        ledgers, history, recovery = self._ledgers(), site.state.history, site.state.recovery
+        forks_us = [loss.since_us for loss in history.losses if loss.went_back] or [FOREVER_US]
+        notes = changes.not_held(ledgers, notes, site.back_since_us())
+        notes += changes.not_held(ledgers, strange, min(forks_us))
+        ids = set(ids).difference(*map(changes.stamps_of, ledgers), recovery.all_settled())
+        done = recovery.all_settled() | ids
+        now_us = max([site.host.log.applied_time_us, *(each.clock_us for each in ledgers)])
+        news = (each for each in recovery.news_among(notes) if not each.is_among(done))
+        lost = [replace(each, arrived_us=now_us) for each in news]
+        if (lost or ids) and (history.open_loss() or await lost_changes.any_due(site, lost)):
+            await site.propose(OweChanges(site.name, peer, site.peers, lost, [], True, sorted(ids)))
 
     async def _leave_strays(self, peer: str, until_us: int) -> None:
         """Before these machines learn whether they were replaced, which would silence them."""
         end = {drop_key(ledger.dataset): until_us for ledger in self._ledgers()}
-        await self._notes.send(
-            peer, {STRAYS: self._sealed(self._newest(SOURCES.values(), {}, end))}
-        )
+        found = (each for kind in SOURCES for each in self._newest(kind, {}, end, NOTED))
+        heads = [each for kind in SOURCES for each in self._newest(kind, {}, end, 1)]
+        newest = dict.fromkeys([*sorted(found, key=by_time)[-NOTED:], *heads])
+        await self._notes.send(peer, {STRAYS: self._sealed(list(newest))})
 
     def _strays_of(self, peer: str) -> list[bytes] | None:
         return (peer in self._site.peers and self._notes.kept_for(peer, STRAYS)) or None
 
     async def _pass_on(self, peer: str, backoff: Backoff | None = None) -> None:
-        """To whoever answers at the site's addresses."""
+        """To whoever answers at the site's addresses. That may lose them again."""
         if strays := self._strays_of(peer):
             await self._site.border.call(
                 peer, PASS_ON, strays, timeout_s=TIMEOUT_S, backoff=backoff
             )
-            await self._notes.drop(peer, STRAYS, strays)
+            await self._notes.move(peer, strays, STRAYS, PASSED)
 
     async def _try_to_pass_on(self, peer: str) -> None:
         with suppress(FarspanError):
@@ -128,36 +161,15 @@ class ChangeMemory:
         site.check_not_in_doubt()
         if not site.state.history.told_to(peer).confirmed.time_us:
             raise Unavailable(f"site {site.name} has yet to learn whether it was wiped")
-        (strays,) = await self._opened(peer, sealed)
-        today = day_of((await site.host.clock.read()).most_us)
-        lost = changes.not_held(self._ledgers(), strays)
-        unsettled = set(lost).difference(site.state.recovery.settled_changes)
-        matters = any(_missing(site, unsettled, today)) or not all(e.dataset for e in unsettled)
-        if matters or site.state.history.open_loss():
-            await self._owe(peer, lost, [], reopens=matters)
+        await self._take(peer, [], sealed, [])
 
 
-def _missing(
-    site: SiteServices, lost: Iterable[Change], today: date
-) -> Iterator[tuple[str, list[Change]]]:
-    """A later backup's dataset goes by its name, since a new declaration has another id."""
-    rows = site.rows.store.state
-    later = [d for d in site.state.recovery.later_datasets if not rows.deletion(d.name).covers(d)]
-    for name, ledger in sorted(({d.name: Ledger(d) for d in later} | rows.ledgers).items()):
-        ids = [each.id for each in later if each.name == name]
-        if found := changes.missing(ledger, lost, ids, site.back_since_us(), today):
-            yield name, found
-
-
-def not_back(site: SiteServices, today: date) -> Iterator[str]:
-    """What a site must send again before it may resume as reloaded, for each dataset."""
-    recovery = site.state.recovery
-    lost = set(recovery.lost_changes).difference(recovery.settled_changes)
-    for name, found in _missing(site, lost, today):
-        more = [f"and {len(found) - NAMED} more"] * (len(found) > NAMED)
-        declare = "" if site.rows.has_dataset(name) else f"create dataset {name} again, and to "
-        yield (
-            f"site {site.name} has yet to {declare}repeat these changes of dataset {name}: "
-            + "; ".join([*map(str, found[:NAMED]), *more])
-            + "; send them again in that order, under their old ids, and loads with --replay"
-        )
+def _opened_ids(sealed: list[bytes], ciphers: list[AESSIV]) -> set[int]:
+    """Release 0.11.0 told the settled changes themselves."""
+    ids = set[int]()
+    for each in sealed:
+        if packed := changes.unseal(each, ciphers, b"ids"):
+            ids.update(msgspec.msgpack.decode(packed, type=list[int]))
+        else:
+            ids.add(Change.opened(each, ciphers).time_us)
+    return ids - {0}

@@ -1,222 +1,325 @@
-"""The notes of a site's loads, batches and quarantines, and which of them it lacks. No I/O."""
+"""The notes of a site's loads, batches, quarantines and readmissions. No I/O.
 
-from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+A note has what its change did, and the options that a repeat needs. It also points to the change
+before it, so that a note which no witness has kept still shows.
+"""
+
+from bisect import bisect_left
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
 from datetime import date
-from itertools import islice, takewhile
-from typing import Literal
+from itertools import groupby, takewhile
+from operator import attrgetter
+from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from msgspec import Struct
+from msgspec.structs import replace
 
-from farspan.jobs.api import iso_time
 from farspan.jobs.erasure_order import shortened
-from farspan.rows.api import Load, Receipt
-from farspan.rows.state import FOREVER_US, KEPT_RECEIPTS, Ledger, hash_of_note
-from farspan.rows.table.erasures import Bars, barred, marks_of
+from farspan.rows.api import NO_LINES, AsOf, Load, Receipt
+from farspan.rows.state import FOREVER_US, KEPT_RECEIPTS, Bar, Ledger, Stamp, State, hash_of_note
+from farspan.rows.table import tally
+from farspan.rows.table.erasures import marks_of
 
-CHANGE_BYTES = 128  # every note is padded to this
-NOTED = 4000  # of a site's newest loads and quarantines, and as many batches
-_LIFTED = b""
+CHANGE_BYTES = 208  # every note is padded to this
+NOTED = 4000  # of a site's newest changes of each kind
+QUARANTINED, LIFTED = b"out", b""  # in place of a quarantine's lines
+
+Kind = Literal["load", "batch", "quarantine", "readmission", "deletion"]
+by_time = attrgetter("time_us")
 
 
 class Change(Struct, frozen=True, array_like=True):
-    """A note of one. It names no key."""
+    """A note of one. It names no key. Those of release 0.11.0 end before `named`."""
 
-    time_us: int
+    time_us: int  # its stamp
     dataset: bytes  # see `key_of`
-    kind: Literal["load", "batch", "quarantine"]
+    kind: Kind
     name: str  # the id that its caller gave it, if any; of a quarantine, its key's mark
     lines: bytes  # the same for a repeat under any id
     day: date | None = None
-    full_since_us: int = 0  # if it ends a full load, when that began
+    full_since_us: int = 0  # if it ends a full load, that dropped what has earlier stamps
+    named: bytes = b""  # see `hash_of_name`
+    date_us: int = 0  # by most of the site's clocks; FOREVER_US if they could not tell
+    after_us: int = 0  # the stamp of the dataset's previous change of its kind
+    tally: int = 0  # of the dataset's changes of its kind, up to this one
+    op: str = ""
+    as_of: AsOf | None = None  # of a readmission, its first day
+    users: int = 0
+    erased_users: int = 0  # those of them that it left out
+    corrects: bool = False
+    history: bool = False  # it is a day of one
+    purged: bool = False  # of a readmission
+    row: int = 0  # of a quarantine, its key's hash
+    replayed: bool = False  # it was made during a loss, and may only repeat an earlier change
+    # These two are no part of the sealed note.
+    sealed_id: int = 0  # which knows it again once no key opens it
+    arrived_us: int = 0  # the site's changes with later stamps came after it had this note
+
+    @property
+    def identity(self) -> tuple[object, ...]:
+        """The same in every note of the change."""
+        return self.time_us, self.kind, self.name, self.lines
+
+    @property
+    def saved_us(self) -> int:
+        """For people."""
+        return self.date_us if 0 < self.date_us < FOREVER_US else self.time_us
+
+    @property
+    def is_empty(self) -> bool:
+        """Whether it is a load without lines."""
+        return self.lines in (_short(op, self.day, NO_LINES) for op in ("add", "replace"))
+
+    def is_among(self, ids: Collection[int]) -> bool:
+        """Given the stamps and `sealed_id`s of some changes. A deletion's note always counts."""
+        return self.kind != "deletion" and (self.time_us or self.sealed_id) in ids
 
     def sealed(self, cipher: AESSIV) -> bytes:
         """The same note always gives the same bytes."""
-        packed = msgspec.msgpack.encode(self)
-        return cipher.encrypt((bytes([len(packed)]) + packed).ljust(CHANGE_BYTES), [b"change"])
+        return seal(msgspec.msgpack.encode(replace(self, sealed_id=0, arrived_us=0)), cipher)
 
     @classmethod
     def opened(cls, sealed: bytes, ciphers: Iterable[AESSIV]) -> "Change":
         """If no secret fits, it is of no dataset."""
-        for cipher in ciphers:
-            with suppress(InvalidTag):
-                plain = cipher.decrypt(sealed, [b"change"])
-                return msgspec.msgpack.decode(plain[1 : 1 + plain[0]], type=cls)
-        return cls(0, b"", "load", "", sealed[:8])
+        packed, unknown = unseal(sealed, ciphers), cls(0, b"", "load", "", sealed[:8])
+        note = msgspec.msgpack.decode(packed, type=cls) if packed else unknown
+        return replace(note, sealed_id=int.from_bytes(sealed[:8]))
 
-    def __str__(self) -> str:
-        if self.kind == "quarantine":
-            what = "a quarantine" if self.lines else "the lifting of a quarantine"
-        else:
-            what = f"{self.kind} {self.name}" if self.name else "a load without an id"
-        return f"{what}{f' of {self.day}' if self.day else ''}, saved at {iso_time(self.time_us)}"
+
+def seal(packed: bytes, cipher: AESSIV, label: bytes = b"change") -> bytes:
+    return cipher.encrypt((bytes([len(packed)]) + packed).ljust(CHANGE_BYTES), [label])
+
+
+def unseal(sealed: bytes, ciphers: Iterable[AESSIV], label: bytes = b"change") -> bytes:
+    """Empty if no secret fits."""
+    for cipher in ciphers:
+        with suppress(InvalidTag):
+            plain = cipher.decrypt(sealed, [label])
+            return plain[1 : 1 + plain[0]]
+    return b""
 
 
 def key_of(name: str, dataset_id: str) -> bytes:
     return _short(name, dataset_id)
 
 
+def hash_of_name(dataset: str) -> bytes:
+    return _short(dataset)
+
+
+def lines_of_readmission(digest: str) -> bytes:
+    """Given the digest of its bar, or of its note among the erasures."""
+    return _short(digest[:16])
+
+
 def _short(*words: object) -> bytes:
     return hash_of_note(*words)[:8]
 
 
-def loads_of(ledger: Ledger, after_us: int = 0, until_us: int = FOREVER_US) -> list[Change]:
-    """With its quarantines. The newest, oldest first."""
-    key = key_of(ledger.dataset.name, ledger.dataset.id)
-    loads = takewhile(lambda load: load.time_us > after_us, reversed(ledger.committed.values()))
-    told = (load for load in loads if load.time_us <= until_us and _changes_rows(load))
-    since = _full_loads_since(ledger, after_us)
-    found = [_of_load(key, load, since) for load in islice(told, NOTED)]
-    found += (each for each in _quarantines(key, ledger) if after_us < each.time_us <= until_us)
-    return sorted(found, key=_time_us)[-NOTED:]
+class Span(NamedTuple):
+    """The newest so many changes with stamps after one time, and up to another."""
+
+    after_us: int = 0
+    until_us: int = FOREVER_US
+    most: int = NOTED
 
 
-def batches_of(
-    ledger: Ledger, after_us: int = 0, until_us: int = FOREVER_US, most: int = NOTED
-) -> list[Change]:
-    """Those that programs sent. The newest, oldest first."""
-    key = key_of(ledger.dataset.name, ledger.dataset.id)
-    sent = (r for r in _receipts_after(ledger, after_us) if not r.load and r.op != "erase")
-    told = (
-        r for r in sent if r.time_us <= until_us and (r.rows or r.erased_rows or r.full_since_us)
-    )
-    return [_of_batch(key, each) for each in islice(told, most)][::-1]
+Source = Callable[[Ledger, Span], list[Change]]
+"""Gives them oldest first."""
 
 
-def _time_us(change: Change) -> int:
-    return change.time_us
+class _Step(NamedTuple):
+    """A change whose note has yet to be made."""
+
+    time_us: int
+    weight: int  # what it added to the tally
+    note: Callable[[], Change]
 
 
-def _receipts_after(ledger: Ledger, time_us: int) -> Iterator[Receipt]:
-    return takewhile(lambda each: each.time_us > time_us, reversed(ledger.receipts.values()))
+def _noted(ledger: Ledger, span: Span, steps: Iterable[_Step], total: int) -> list[Change]:
+    """Given all the steps of one kind, newest first, and their tally."""
+    dataset, found = ledger.dataset, list[tuple[list[_Step], int]]()
+    first_us = count = 0
+    for time_us, group in groupby(steps, by_time):  # a history's days have one stamp
+        if time_us <= span.after_us or count >= span.most:
+            first_us = time_us
+            break
+        together = list(group)
+        if time_us <= span.until_us:
+            found.append((together, total % tally.MODULUS))
+            count += len(together)
+        total -= sum(step.weight for step in together)
+    place = key_of(dataset.name, dataset.id), hash_of_name(dataset.name)
+    notes = []
+    for together, total in reversed(found):
+        stamp = _stamp_from(ledger, time_us := together[0].time_us)
+        date_us = stamp.site_us if stamp and stamp.time_us == time_us else 0
+        shared = {"date_us": date_us, "after_us": first_us, "tally": total}
+        for step in reversed(together):
+            notes.append(replace(step.note(), dataset=place[0], named=place[1], **shared))
+        first_us = time_us
+    return notes
 
 
-def _full_loads_since(ledger: Ledger, after_us: int) -> dict[int, int]:
-    """When each began, by its stamp."""
-    receipts = _receipts_after(ledger, after_us)
-    return {each.time_us: each.full_since_us for each in receipts if each.full_since_us}
+def _stamp_from(ledger: Ledger, time_us: int) -> Stamp | None:
+    place = bisect_left(ledger.stamps, time_us, key=by_time)
+    return ledger.stamps[place] if place < len(ledger.stamps) else None
+
+
+def loads_of(ledger: Ledger, span: Span) -> list[Change]:
+    def step(load: Load) -> _Step:
+        return _Step(load.time_us, _weight(load), lambda: _of_load(ledger, load, since))
+
+    if not any(load.time_us > span.after_us for load in reversed(ledger.committed.values())):
+        return []
+    loads = [load for load in ledger.committed.values() if _changes_rows(load)]
+    after_us = max([span.after_us, *(load.time_us for load in loads[-span.most - 1 : -span.most])])
+    receipts = takewhile(lambda r: r.time_us >= after_us, reversed(ledger.receipts.values()))
+    since = {(r.time_us, r.day): r.full_since_us for r in receipts if r.full_since_us}
+    return _noted(ledger, span, map(step, reversed(loads)), sum(map(_weight, loads)))
 
 
 def _changes_rows(load: Load) -> bool:
     return load.op != "erase" and bool(load.rows or load.erased_rows or load.full or load.corrects)
 
 
-def _of_load(key: bytes, load: Load, since: dict[int, int]) -> Change:
+def _weight(load: Load) -> int:
+    return tally.weight(load.content, load.day)
+
+
+def _of_load(ledger: Ledger, load: Load, since: dict[tuple[int, date | None], int]) -> Change:
     name = "" if load.name == f"load-{load.ticket}" else shortened(load.id)
-    full_since_us = since.get(load.time_us, load.time_us) if load.full else 0
+    since_us = since.get((load.time_us, load.day), load.time_us) if load.full else 0
     lines = _short(load.op, load.day, load.content)
-    return Change(load.time_us, key, "load", name, lines, load.day, full_since_us)
-
-
-def _of_batch(key: bytes, batch: Receipt) -> Change:
-    named = shortened(batch.batch_id), _short(batch.day, batch.sent_digest or batch.digest)
-    return Change(batch.time_us, key, "batch", *named, batch.day, batch.full_since_us or 0)
-
-
-def _quarantines(key: bytes, ledger: Ledger) -> Iterator[Change]:
-    marks = marks_of(np.array([int(each.row_id, 16) for each in ledger.quarantines], np.uint64))
-    for each, mark in zip(ledger.quarantines, marks.tolist(), strict=True):
-        yield Change(each.from_us, key, "quarantine", f"{mark:x}", b"out")
-        if each.until_us:
-            yield Change(each.until_us, key, "quarantine", f"{mark:x}", _LIFTED)
-
-
-def of_dataset(
-    ledger: Ledger, changes: Iterable[Change], lost_ids: Iterable[str] = ()
-) -> list[Change]:
-    """`lost_ids` are of declarations that the site has lost, and that this one stands for."""
-    ids = ledger.dataset.id, *ledger.former_ids, *lost_ids
-    keys = {key_of(ledger.dataset.name, each) for each in ids}
-    return sorted((each for each in changes if each.dataset in keys), key=_time_us)
-
-
-def not_held(ledgers: Iterable[Ledger], changes: Sequence[Change]) -> list[Change]:
-    """Those that are not in the site's own past, in which they would have the same stamps."""
-    held = set[Change]()
-    for ledger in ledgers:
-        stamps = {load.time_us for load in ledger.committed.values()}
-        stamps.update(batch.time_us for batch in ledger.receipts.values())
-        stamps.update(map(_time_us, _quarantines(b"", ledger)))
-        forgotten_us = 0
-        if len(ledger.receipts) >= KEPT_RECEIPTS:
-            forgotten_us = next(iter(ledger.receipts.values())).time_us
-        for each in of_dataset(ledger, changes):
-            if each.time_us in stamps or (each.kind == "batch" and each.time_us < forgotten_us):
-                held.add(each)
-    return [each for each in changes if each not in held]
-
-
-def missing(
-    ledger: Ledger, lost: Iterable[Change], lost_ids: Iterable[str], back_us: int, today: date
-) -> list[Change]:
-    """The lost changes of a dataset that still matter, and that nothing stands in for.
-
-    All that the site has saved after `back_us` came after the loss, whatever the stamps say.
-    """
-    first_day = ledger.first_day(today) or date.min
-    lost = [
-        each
-        for each in of_dataset(ledger, lost, lost_ids)
-        if not (ledger.has_expired(each.day) or (each.day or date.max) < first_day)
-    ]
-    if not lost:
-        return []
-    after_us = min(lost[0].time_us, back_us)
-    own = [*loads_of(ledger), *batches_of(ledger, after_us, most=KEPT_RECEIPTS)]
-    own += (
-        _of_batch(b"", batch)
-        for each in lost
-        if (batch := ledger.receipts.get(each.name)) and batch.time_us <= after_us
+    return Change(
+        *(load.time_us, b"", "load", name, lines, load.day, _first_kept_us(ledger, since_us)),
+        op=load.op,
+        as_of=load.exported,
+        users=load.rows + load.erased_rows,
+        erased_users=load.erased_rows,
+        corrects=load.corrects,
+        history=bool(load.history),
     )
-    repeats = _Repeats(lost, own, back_us)
-    last = {each.name or each.lines: each for each in lost}
-    left = (each for each in last.values() if not repeats.stand_in_for(each))
-    return sorted((each for each in left if not _is_moot(ledger, each)), key=_time_us)
 
 
-def _is_moot(ledger: Ledger, change: Change) -> bool:
-    """An erased row cannot be quarantined, and a quarantine that is gone needs no lifting."""
-    if change.kind != "quarantine":
-        return False
-    own = [each for each in _quarantines(b"", ledger) if each.name == change.name]
-    if change.lines == (own[-1].lines if own else _LIFTED):
-        return True
-    return bool(barred(np.array([int(change.name, 16)], np.uint64), Bars.now(ledger), date.max)[0])
+def _first_kept_us(ledger: Ledger, since_us: int) -> int:
+    """A full load begins just after the last stamp, which after a restore is before all it lost."""
+    stamp = _stamp_from(ledger, since_us) if since_us else None
+    return stamp.time_us if stamp and stamp.before_us < since_us else since_us
 
 
-class _Repeats:
-    """What the site has, by the ways in which it can stand for a lost change."""
+def batches_of(ledger: Ledger, span: Span) -> list[Change]:
+    """Those that programs sent."""
 
-    def __init__(self, lost: list[Change], own: list[Change], back_us: int) -> None:
-        self._back_us = back_us
-        self._lost = {(each.name, each.lines) for each in lost}
-        names, lines = {name for name, _ in self._lost if name}, {each.lines for each in lost}
-        self._by_name = defaultdict[str, list[Change]](list)
-        self._other_ids: dict[bytes, int] = {}  # by their lines, with the latest stamp
-        self._new_full: dict[date | None, int] = {}  # likewise, by their day
-        for each in sorted(own, key=_time_us):
-            if each.name in names:
-                self._by_name[each.name].append(each)
-            elif each.kind != "quarantine":
-                self._other_ids[each.lines] = each.time_us
-                if each.full_since_us and each.lines not in lines:
-                    self._new_full[each.day] = each.time_us
-        self._dropped_us: dict[date | None, int] = {}  # by a lost full load, and not by its repeat
-        for each in {(e.name, e.lines): e for e in reversed(lost) if e.full_since_us}.values():
-            self._dropped_us[each.day] = max(each.full_since_us, self._dropped_us.get(each.day, 0))
+    def step(batch: Receipt) -> _Step:
+        return _Step(batch.time_us, tally.weight_of(batch), lambda: of_batch(batch))
 
-    def stand_in_for(self, lost: Change) -> bool:
-        since_us, named = min(lost.time_us, self._back_us), self._by_name[lost.name]
-        if lost.kind == "quarantine":
-            return any(each.lines == lost.lines and each.time_us > since_us for each in named)
-        for each in named:  # its files may have been made anew, but must not be uncorrected ones
-            anew = each.time_us > since_us and (each.name, each.lines) not in self._lost
-            if each.lines == lost.lines or anew:
-                return True
-        newest_us = max(self._other_ids.get(lost.lines, 0), self._new_full.get(lost.day, 0))
-        return newest_us > since_us or lost.time_us < self._dropped_us.get(lost.day, 0)
+    newer = takewhile(lambda r: r.time_us > span.after_us, reversed(ledger.receipts.values()))
+    if not any(map(tally.counts, newer)):
+        return []
+    batches = filter(tally.counts, reversed(ledger.receipts.values()))
+    return _noted(ledger, span, map(step, batches), tally.of_batches(ledger))
+
+
+def of_batch(batch: Receipt) -> Change:
+    named = shortened(batch.batch_id), _short(batch.day, batch.sent_digest or batch.digest)
+    return Change(
+        *(batch.time_us, b"", "batch", *named, batch.day, batch.full_since_us or 0),
+        op=batch.op,
+        as_of=AsOf(batch.as_of) if batch.as_of else None,
+        users=batch.rows + batch.erased_rows,
+        erased_users=batch.erased_rows,
+    )
+
+
+def quarantines_of(ledger: Ledger, span: Span) -> list[Change]:
+    def step(event: tuple[int, str, bytes]) -> _Step:
+        time_us, row, lines = event[0], int(event[1], 16), event[2]
+
+        def note() -> Change:
+            mark = int(marks_of(np.array([row], np.uint64))[0])
+            return Change(time_us, b"", "quarantine", f"{mark:x}", lines, row=row)
+
+        return _Step(time_us, row if lines else -row, note)
+
+    records = ledger.quarantines
+    if all((each.until_us or each.from_us) <= span.after_us for each in records):
+        return []
+    events = [(each.from_us, each.row_id, QUARANTINED) for each in records]
+    events += ((each.until_us, each.row_id, LIFTED) for each in records if each.until_us)
+    total = sum(int(each.row_id, 16) for each in records if not each.until_us)
+    return _noted(ledger, span, map(step, sorted(events, reverse=True)), total)
+
+
+def readmissions_of(ledger: Ledger, span: Span) -> list[Change]:
+    """For their options. The notes of erasures have them all, so these point to no others."""
+
+    def step(bar: Bar, first_day: date) -> _Step:
+        named = shortened(bar.repeats or bar.id), lines_of_readmission(bar.digest)
+        purged = not (bar.unpurged or ledger.dataset.window_days)
+        note = Change(bar.time_us, b"", "readmission", *named, as_of=AsOf(first_day), purged=purged)
+        return _Step(bar.time_us, 0, lambda: replace(note, users=bar.keys))
+
+    bars = takewhile(lambda bar: bar.time_us > span.after_us, reversed(ledger.bars))
+    steps = (step(bar, bar.from_day) for bar in bars if bar.from_day and bar.digest)
+    return [replace(note, after_us=0) for note in _noted(ledger, span, steps, 0)]
+
+
+SOURCES: dict[Kind, Source] = {
+    "load": loads_of,
+    "batch": batches_of,
+    "quarantine": quarantines_of,
+    "readmission": readmissions_of,
+}
+
+
+def all_of(ledger: Ledger, span: Span) -> list[Change]:
+    return [each for source in SOURCES.values() for each in source(ledger, span)]
+
+
+def deletions_of(rows: State) -> list[Change]:
+    """The site has dropped a dataset of each name, with all its changes up to that stamp."""
+    return [
+        Change(each.clock_us, b"", "deletion", "", b"", named=hash_of_name(name))
+        for name, each in rows.deletions.items()
+        if each.clock_us
+    ]
+
+
+def stamps_of(ledger: Ledger) -> Iterator[int]:
+    """Of the changes that it still knows."""
+    yield from map(by_time, ledger.committed.values())
+    yield from map(by_time, ledger.receipts.values())
+    yield from (bar.time_us for bar in ledger.bars if bar.from_day)
+    for each in ledger.quarantines:
+        yield from filter(None, (each.from_us, each.until_us))
+
+
+def keys_of(ledger: Ledger) -> set[bytes]:
+    return {key_of(ledger.dataset.name, each) for each in (ledger.dataset.id, *ledger.former_ids)}
+
+
+def not_held(ledgers: Iterable[Ledger], notes: Iterable[Change], own_us: int = 0) -> list[Change]:
+    """Those that are not in the site's own past, in which they would have the same stamps.
+
+    That past has all up to `own_us`, even if it has forgotten their receipts.
+    """
+    stamps, forgotten_us = set[int](), dict[bytes, int]()
+    for ledger in ledgers:
+        stamps.update(stamps_of(ledger))
+        if len(ledger.receipts) >= KEPT_RECEIPTS:
+            oldest_us = next(iter(ledger.receipts.values())).time_us
+            forgotten_us |= dict.fromkeys(keys_of(ledger), min(oldest_us, own_us))
+
+    def is_forgotten(note: Change) -> bool:
+        return note.kind in ("load", "batch") and note.time_us < forgotten_us.get(note.dataset, 0)
+
+    def is_held(note: Change) -> bool:
+        return note.kind != "deletion" and (note.time_us in stamps or is_forgotten(note))
+
+    return [each for each in notes if not is_held(each)]

@@ -228,8 +228,9 @@ class OweChanges(Struct, tag=True):
     peer: str
     peers: list[str]
     lost: list[Change]
-    settled: list[Change]  # by a resumption that this site has lost too
-    reopens: bool  # replaced machines acknowledged them, which is a loss if none is open
+    settled: list[Change]  # as `settled_ids`, in release 0.11.0
+    reopens: bool  # that is a loss if none is open; in 0.11.0, only for replaced machines' changes
+    settled_ids: list[int] = []  # by a resumption that this site has lost too
 
 
 class HearWitness(Struct, tag=True):
@@ -266,6 +267,7 @@ class Settle(Struct, tag=True):
     askings: int | None = None  # as in the table when the site found nothing else missing
     dormant: list[str] = []  # the deleted datasets whose erasures it still owes
     files: bool = False  # the notes under their datasets' names
+    changes: int | None = None  # how many it owed then; None up to 0.11.0
 
 
 class Spare(Struct, tag=True):

@@ -121,22 +121,33 @@ def _unplaced_since_us(site: SiteServices, loss: Loss) -> int:
     return min(site.back_since_us(), loss.found_us)
 
 
-def missing(site: SiteServices) -> Iterator[Finding]:
-    """All that keeps the site from knowing that no erased user is back."""
+def listed(site: SiteServices) -> dict[str, dict[Note, str]]:
+    """By dataset, as `Replay.listed`."""
+    names = sorted(set(map(name_of, site.state.recovery.owed)))
+    return {
+        name: notes
+        for name in (names if site.state.history.open_loss() else ())
+        if (notes := Replay(owed(site, name), bars_of(site.rows.store.state, name)).listed())
+    }
+
+
+def missing(site: SiteServices, details: dict[Note, str] | None = None) -> Iterator[Finding]:
+    """All that keeps the site from knowing that no erased user is back.
+
+    With `details`, it names just the steps that have one.
+    """
     if not site.state.history.open_loss():
         return
-    for name in sorted(set(map(name_of, site.state.recovery.owed))):
-        bars = bars_of(site.rows.store.state, name)
-        if notes := Replay(owed(site, name), bars).listed():
-            yield Finding(
-                "site",
-                f"dataset {name}",
-                f"site {site.name} has lost erasures or readmissions of dataset {name}: "
-                + _listed(notes),
-                "Send them again in that order, each with the same keys and --id as before. One "
-                "that is still listed after that needs another --id. If that cannot be done, "
-                + _ACCEPTING,
-            )
+    for name, notes in listed(site).items():
+        yield Finding(
+            "site",
+            f"dataset {name}",
+            f"site {site.name} has lost erasures or readmissions of dataset {name}: "
+            + _listed(notes, details),
+            "Send them again in that order, each with the same keys and --id as before. One "
+            "that is still listed after that needs another --id. If that cannot be done, "
+            + _ACCEPTING,
+        )
     for witness, fate in _lost_witnesses(site):
         yield Finding(
             "site",
@@ -161,7 +172,7 @@ def _lost_witnesses(site: SiteServices) -> Iterator[tuple[str, str]]:
             yield from ((peer, "retired") for peer in agreed.change.sites if peer not in witnesses)
 
 
-def _listed(notes: dict[Note, str]) -> str:
+def _listed(notes: dict[Note, str], details: dict[Note, str] | None) -> str:
     def words(note: Note) -> str:
         if not note.readable:
             return "one whose note no key of these nodes opens"
@@ -171,7 +182,9 @@ def _listed(notes: dict[Note, str]) -> str:
         name, _, batch = note.id.rpartition(":")
         if name and batch.isdecimal() and not note.from_day:
             day = f" (--id {name} if it came from `ingest`)"
-        return f"{kind} {note.id} of {keys}{day}, made at {iso_time(note.time_us)}{unless}"
+        made = f"made at {iso_time(note.time_us)}{unless}"
+        return f"{kind} {note.id} of {keys}{day}, {made}{f' ({details[note]})' if details else ''}"
 
-    more = [f"and {len(notes) - NAMED} more"] * (len(notes) > NAMED)
-    return "; ".join([*map(words, list(notes)[:NAMED]), *more])
+    shown = list(notes)[:NAMED] if details is None else [n for n in notes if n in details]
+    more = [f"and {len(notes) - len(shown)} more"] * (len(notes) > len(shown))
+    return "; ".join([*map(words, shown), *more])

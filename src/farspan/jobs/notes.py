@@ -4,6 +4,7 @@ A topic's notes form a list that only grows. The leader sends each site what lie
 that it has sent before, and a site keeps the newest of each topic without reading them.
 """
 
+from collections import Counter
 from collections.abc import Callable
 from typing import Annotated, Any, Generic, NamedTuple, TypeVar
 
@@ -18,7 +19,7 @@ from farspan.transport.api import Method
 TABLE = "overlap_notes"  # after its first topic, which has no name
 SENT = 4000  # of a topic, at one time
 KEPT = 2 * SENT  # so that there is room for all that a restored site tells, beside all that it lost
-NOTE_BYTES = 192  # at most
+NOTE_BYTES = 224  # at most
 TIMEOUT_S = 60.0
 
 Position = TypeVar("Position")
@@ -37,6 +38,10 @@ class Topic(NamedTuple, Generic[Position]):
     """How far a site may be told by now. It is called at every change of the log."""
     between: Callable[[Position | None, Position], list[bytes]]
     """The sealed notes after one position, or from the beginning, up to another."""
+    pinned: Callable[[Position], list[bytes]] = lambda _end: []
+    """Those that are told again before the newer ones can push them out."""
+    whole: bool = False
+    """Whether each telling takes the place of all earlier ones."""
 
 
 class Drop(Struct, tag=True):
@@ -44,7 +49,12 @@ class Drop(Struct, tag=True):
     notes: list[bytes]
 
 
-Command = tuple[str, list[bytes]] | Drop
+class Put(Struct, tag=True):
+    key: str
+    notes: list[bytes]
+
+
+Command = tuple[str, list[bytes]] | Drop | Put
 
 
 class Notes:
@@ -55,6 +65,7 @@ class Notes:
         self.table = site.host.log.table(TABLE, Heard, Command, {}, apply)
         self.topics: dict[str, Topic[Any]] = {}
         self._told: dict[str, tuple[object, dict[str, Any]]] = {}  # each site's setting, positions
+        self._unpinned = Counter[tuple[str, str]]()  # by site and topic: notes since `pinned`
         site.serve(TELL, self._hear)
         site.serve(RECALL, self._show)
         site.host.log.while_leader("jobs.tell_notes", self._run)
@@ -65,7 +76,7 @@ class Notes:
         return positions.get(topic) if setting == self._setting(peer) else None
 
     async def send(self, peer: str, pages: Pages, backoff: Backoff | None = None) -> None:
-        if pages := {topic: notes[-SENT:] for topic, notes in pages.items() if notes}:
+        if pages := {topic: notes[-KEPT:] for topic, notes in pages.items() if notes}:
             await self._site.border.call(peer, TELL, pages, timeout_s=TIMEOUT_S, backoff=backoff)
 
     async def recall(self, peer: str, topics: list[str], timeout_s: float = TIMEOUT_S) -> Pages:
@@ -75,12 +86,14 @@ class Notes:
     def kept_for(self, peer: str, topic: str) -> list[bytes]:
         return self.table.state.get(_key(peer, topic), [])
 
-    async def drop(self, peer: str, topic: str, notes: list[bytes]) -> None:
-        await self.table.propose(Drop(_key(peer, topic), notes))
+    async def move(self, peer: str, notes: list[bytes], source: str, target: str) -> None:
+        await self.table.propose((_key(peer, target), notes))
+        await self.table.propose(Drop(_key(peer, source), notes))
 
     async def _hear(self, peer: str, pages: Pages) -> None:
         for topic, notes in pages.items():
-            await self.table.propose((_key(peer, topic), notes))
+            key, whole = _key(peer, topic), topic in self.topics and self.topics[topic].whole
+            await self.table.propose(Put(key, notes) if whole else (key, notes))
 
     async def _show(self, peer: str, topics: list[str]) -> Pages:
         await self._site.host.log.sync()
@@ -103,11 +116,19 @@ class Notes:
 
     async def _tell(self, peer: str, backoff: Backoff) -> None:
         setting, ends, pages = self._setting(peer), self._ends(peer), {}
+        unpinned = Counter[tuple[str, str]]()
         for name, end in ends.items():
             if (start := self.told(peer, name)) != end:
-                pages[name] = self.topics[name].between(start, end)
+                topic, key = self.topics[name], (peer, name)
+                pages[name] = topic.between(start, end)
+                unpinned[key] = self._unpinned[key] + len(pages[name])
+                if start is None or unpinned[key] > SENT // 2:
+                    pages[name] = list(dict.fromkeys([*pages[name], *topic.pinned(end)]))
+                    unpinned[key] = 0
         await self.send(peer, pages, backoff)
         self._told[peer] = setting, ends
+        for key, count in unpinned.items():
+            self._unpinned[key] = count
 
 
 def _key(peer: str, topic: str) -> str:
@@ -121,6 +142,8 @@ def keep(heard: Heard, key: str, notes: list[bytes]) -> None:
 def apply(heard: Heard, command: Command, _: Entry) -> None:
     if isinstance(command, Drop):
         heard[command.key] = _without(heard.get(command.key, []), command.notes)
+    elif isinstance(command, Put):
+        heard[command.key] = command.notes
     else:
         keep(heard, *command)
 

@@ -9,11 +9,13 @@ from itertools import chain
 
 from msgspec import Struct, field
 
-from farspan.jobs.changes import NOTED, Change
+from farspan.jobs.changes import NOTED, Change, by_time
 from farspan.jobs.erasure_order import Lost, Note, woven
 from farspan.jobs.history import Told
 from farspan.rows.api import Dataset, Quarantine
 from farspan.transport.api import Method
+
+KEPT_IDS = 32 * NOTED  # two for each note that a witness keeps
 
 
 class Standing(Struct, frozen=True):
@@ -48,12 +50,26 @@ class Recovery(Struct):
     unquarantined: dict[str, list[Quarantine]] = {}  # likewise
     listed: list[Listed] = []
     lost_changes: list[Change] = []  # that other sites or later backups know of
-    settled_changes: list[Change] = []  # the newest that earlier losses repeated or gave up
+    # Of the changes that earlier losses repeated or gave up: their stamps, and `sealed_id`s.
+    settled_ids: list[int] = []
+    settled_changes: list[Change] = []  # the same, of release 0.11.0
     later_datasets: list[Dataset] = []  # that later backups have, and the restored one lacks
 
     def owe_changes(self, lost: Iterable[Change], settled: Iterable[Change] = ()) -> None:
         self.lost_changes = list(dict.fromkeys([*self.lost_changes, *lost]))
         self._settle_changes(settled)
+
+    def all_settled(self) -> set[int]:
+        return {*self.settled_ids, *(each.time_us for each in self.settled_changes)} - {0}
+
+    def settle_ids(self, ids: Iterable[int]) -> None:
+        """One that drops out is only asked for again, should a site still have its note."""
+        self.settled_ids = list(dict.fromkeys([*self.settled_ids, *ids]))[-KEPT_IDS:]
+
+    def news_among(self, notes: Iterable[Change]) -> list[Change]:
+        """Those that it does not owe yet. A note that opens now is news, if it did not before."""
+        owed = {(each.identity, each.sealed_id) for each in self.lost_changes}
+        return [each for each in notes if (each.identity, each.sealed_id) not in owed]
 
     def _settle_changes(self, settled: Iterable[Change]) -> None:
         self.settled_changes = list(dict.fromkeys([*self.settled_changes, *settled]))[-4 * NOTED :]
@@ -79,7 +95,9 @@ class Recovery(Struct):
     def settled(self) -> set[Note]:
         return set(self.unfiled).union(*self.past.values())
 
-    def settle(self, dormant: Collection[str] = (), files: bool = True) -> None:
+    def settle(
+        self, dormant: Collection[str] = (), files: bool = True, by_ids: bool = True
+    ) -> None:
         kept = {dataset: self.owed.pop(dataset) for dataset in dormant if dataset in self.owed}
         for dataset, sources in self.owed.items():
             name, lists = name_of(dataset), [lost.notes for lost in sources.values()]
@@ -88,7 +106,13 @@ class Recovery(Struct):
                 self.past[name] = list(dict.fromkeys(notes))
             else:
                 self.unfiled = list(dict.fromkeys(chain(self.unfiled, *lists)))
-        self._settle_changes(self.lost_changes)
+        if by_ids:
+            ids = (
+                (each.time_us, each.sealed_id) for each in sorted(self.lost_changes, key=by_time)
+            )
+            self.settle_ids(filter(None, chain(*ids)))
+        else:
+            self._settle_changes(self.lost_changes)
         self.owed, self.witnesses, self.lost_changes = kept, {}, []
         self.dropped, self.unquarantined, self.listed, self.later_datasets = {}, {}, [], []
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from farspan.concurrency import wait_at_most
 from farspan.errors import BadInput, Conflict, NotReady
 from farspan.exposure.books import Witnessed
-from farspan.jobs import change_memory, dropped, lost_erasures
+from farspan.jobs import dropped, lost_changes, lost_erasures
 from farspan.jobs.agreement import disputes
 from farspan.jobs.api import AbsenceConsent, AbsenceRequest, Consent, Resume, SiteChange, Sites
 from farspan.jobs.commands import (
@@ -150,13 +150,13 @@ class SiteRoutes:
         await site.host.log.sync()
         await site.host.log.until(lambda: site.state.recovery.in_force)
         while True:
-            askings = site.state.askings
+            known = site.state.askings, len(site.state.recovery.lost_changes)
             try:
                 await self._settle(resume, who(request))
                 return json_response(site.state.history.losses)
             except NotReady:
                 await site.host.log.sync()
-                if site.state.askings == askings:
+                if known == (site.state.askings, len(site.state.recovery.lost_changes)):
                     raise
 
     async def _settle(self, resume: Resume, admin: str) -> None:
@@ -169,11 +169,14 @@ class SiteRoutes:
         site.state.check_caught_up()
         if not site.is_proven():
             raise NotReady(site.unproven)
-        missing, askings = list(lost_erasures.missing(site)), site.state.askings
-        lacks = []  # both kinds at once, since they are to be repeated in one order
+        askings, owed = site.state.askings, len(site.state.recovery.lost_changes)
+        reloaded, lacks = resume.rows == "reloaded", []
+        missing, causes = await lost_changes.listing(
+            site, reloaded, not resume.accept_lost_erasures
+        )
         if missing and not resume.accept_lost_erasures:
             lacks.append(f"{'; '.join(each.cause for each in missing)}. {missing[0].advice}")
-        if resume.rows == "reloaded" and (causes := await self._not_back()):
+        if reloaded and (causes := [*dropped.not_back(site), *causes]):
             lacks.append(f"{'; '.join(causes[: lost_erasures.NAMED])}; or pass --accept-loss")
         if lacks:
             raise Conflict(" Also, ".join(lacks))
@@ -190,13 +193,8 @@ class SiteRoutes:
             await site.rows.store.table.propose(Revive(dataset, first_day - timedelta(1)))
         await self._note_unwitnessed_exposure()
         dormant = lost_erasures.dormant(site)
-        await site.propose(
-            Settle(settlement, last_changes_us, askings=askings, dormant=dormant, files=True)
-        )
-
-    async def _not_back(self) -> list[str]:
-        today = expiry.day_of((await self._site.host.clock.read()).most_us)
-        return [*dropped.not_back(self._site), *change_memory.not_back(self._site, today)]
+        settle = Settle(settlement, last_changes_us, askings=askings, dormant=dormant, files=True)
+        await site.propose(replace(settle, changes=owed))
 
     async def _note_unwitnessed_exposure(self) -> None:
         """If every site has lost its past, the totals must say that they may lack some jobs."""

@@ -162,9 +162,10 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             state.recovery.listed = listed if state.history.open_loss() else []
         case Settle(settlement, last_changes_us, unwitnessed, once, askings, dormant, files):
             state.check_caught_up()
-            if askings not in (None, state.askings):
+            has_more = (command.changes or 0) < len(state.recovery.lost_changes)
+            if askings not in (None, state.askings) or (command.changes is not None and has_more):
                 raise NotReady("this site has just learnt more of its past; try again")
-            state.recovery.settle(dormant, files)
+            state.recovery.settle(dormant, files, by_ids=command.changes is not None)
             if unwitnessed and not (once and _is_recorded(state, unwitnessed, last_changes_us)):
                 state.history.losses += (replace(unwitnessed, found_us=entry.time_us),)
             state.history.settle(replace(settlement, time_us=entry.time_us), last_changes_us)
@@ -243,10 +244,14 @@ def _owe(state: Jobs, command: Owe, entry: Entry) -> None:
 
 
 def _owe_changes(state: Jobs, command: OweChanges, entry: Entry) -> None:
-    if command.reopens and (news := set(command.lost).difference(state.recovery.settled_changes)):
+    unsettled = set(command.lost).difference(state.recovery.settled_changes)
+    done = set(state.recovery.settled_ids)
+    news = [each for each in unsettled if each.kind != "deletion" and not each.is_among(done)]
+    if command.reopens and news:
         _reopen_loss(state, command, min(change.time_us for change in news), entry)
     if state.history.open_loss():
         state.recovery.owe_changes(command.lost, command.settled)
+        state.recovery.settle_ids(command.settled_ids)
 
 
 def _reopen_loss(state: Jobs, command: Owe | OweChanges, since_us: int, entry: Entry) -> None:

@@ -37,10 +37,14 @@ class Witnessing:
                 await self._require("the erasure")
             case Readmission():
                 await self._require(f"readmission {answer.id}")
+                await self._try_for_note(dataset, answer.time_us)
             case Load(committed=True) | Quarantine() | [*_]:
                 if time_us := _stamp_of(answer):
-                    with suppress(FarspanError):  # a site that is cut off must still save rows
-                        await site.ask_leader(LOAD_NOTED, (dataset, time_us))
+                    await self._try_for_note(dataset, time_us)
+
+    async def _try_for_note(self, dataset: str, time_us: int) -> None:
+        with suppress(FarspanError):  # a site that is cut off must still save rows
+            await self._site.ask_leader(LOAD_NOTED, (dataset, time_us))
 
     async def _require(self, what: str) -> None:
         if not await self._site.ask_leader(ERASURES_NOTED, None):

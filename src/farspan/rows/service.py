@@ -424,11 +424,16 @@ class RowService:
         row_id = f"{key_hash:016x}"
         standing = {each.row_id for each in self.quarantines(dataset) if each.until_us is None}
         is_new = not request.lift and row_id not in standing  # a repeat may follow an erasure
-        if is_new and await self._shards.key_of(dataset, key_hash) is None:
+        is_new &= not self.store.state.replaying  # a lost one may be of a row that is gone by now
+        if is_new and await self.key_of(dataset, key_hash) is None:
             raise NotFound(f"dataset {dataset} has no row with that key at this site")
         when = astuple(await self._intake.when())
         change = SetQuarantine(dataset, row_id, by, request.reason, request.lift, *when)
         return await self.store.table.propose(change, Quarantine)
+
+    async def key_of(self, dataset: str, key_hash: int) -> str | None:
+        """None unless a row has it."""
+        return await self._shards.key_of(dataset, key_hash)
 
     def quarantines(self, dataset: str) -> list[Quarantine]:
         return list(self._ledger(dataset).quarantines)

@@ -286,6 +286,7 @@ class Ledger(FormerLedger, Struct, dict=True):
     replaced: AsOf | None = None  # see `exports.newest_replacing`
     offered: bytes = b""  # the 32-bit numbers of the awaited names that its owner is yet to add
     offered_columns: int = 0  # without a catalogue, the width that its owner is to give it
+    batch_tally: int | None = None  # see `table.tally`
 
     @property
     def last_summed_us(self) -> int:

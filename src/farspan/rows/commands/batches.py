@@ -11,7 +11,7 @@ from farspan.rows.batch import Op
 from farspan.rows.commands.base import Change, add_file, check_fresh, keep_newest
 from farspan.rows.commands.upkeep import Drop, Forget
 from farspan.rows.state import FOREVER_US, KEPT_RECEIPTS, File, Ledger, Segment, State
-from farspan.rows.table import exports, forgotten, labels, losses
+from farspan.rows.table import exports, forgotten, labels, losses, tally
 from farspan.sitelog.table import Entry
 from farspan.steady import Instant
 
@@ -88,6 +88,7 @@ class PutBatch(OneBatch):
     dated: bool = False  # see `exports.is_dated`
     checked_us: int | None = None  # as in `Staged`; up to 0.8.0, its date stood for all keys
     declared: bool = False  # as in a load's beginning
+    tallied: bool = False  # from 0.12.0 on
 
     def apply(self, state: State, entry: Entry) -> Receipt | None:
         """None if an erasure, a readmission, an archive or a newer batch has come between."""
@@ -116,6 +117,8 @@ class PutBatch(OneBatch):
             as_of=self.as_of if self.dated and self.checked_us is not None else None,
         )
         ledger.waiting_width = max(ledger.waiting_width, self.saved.waiting_width)
+        if self.tallied:
+            tally.add(ledger, receipt)
         enter(ledger, [(add_file(state, self.saved.file), receipt)])
         if self.full_from:
             stop_full_loads(state, ledger, self.day)

@@ -79,6 +79,7 @@ class Batches:
                 as_of=export_day,
                 checked_us=checked_us,
                 declared=True,
+                tallied=True,
                 dated=exports.is_dated(as_of, latest),
             )
             if receipt := await intake.enter(put, Receipt):

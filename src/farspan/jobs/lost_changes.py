@@ -1,0 +1,188 @@
+"""The list of what a site that has lost its past must send again, in the order of its past."""
+
+import heapq
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from copy import copy
+from typing import NamedTuple
+
+from farspan.errors import FarspanError
+from farspan.jobs import changes, lost_erasures, stand_ins
+from farspan.jobs.api import Finding, iso_time
+from farspan.jobs.changes import Change, by_time, key_of
+from farspan.jobs.erasure_order import Note
+from farspan.jobs.site import SiteServices
+from farspan.jobs.stand_ins import Due, Recovering
+from farspan.rows.expiry import day_of
+from farspan.rows.state import Ledger
+
+STEPS = 20  # of a dataset, in one message
+
+
+class Owed(NamedTuple):
+    dues: dict[str, list[Due]]  # by dataset
+    unplaced: list[Change]  # of no dataset that the site has, or knows to be deleted
+
+
+async def any_due(site: SiteServices, lost: list[Change]) -> bool:
+    owed = await _owed(site, lost)
+    return bool(owed.dues or owed.unplaced)
+
+
+async def _owed(site: SiteServices, notes: list[Change]) -> Owed:
+    """The work grows with the site's past, so a thread does it, on copies of the ledgers."""
+    today, settled = (
+        day_of((await site.host.clock.read()).least_us),
+        site.state.recovery.all_settled(),
+    )
+    ledgers, keys = _datasets(site)
+    notes = [*notes, *changes.deletions_of(site.rows.store.state)]
+    lost = changes.not_held(ledgers.values(), (e for e in notes if not e.is_among(settled)))
+    placed = _placed(lost, keys, {changes.hash_of_name(name): name for name in ledgers})
+    unplaced, dues = placed.pop("", []), {}
+    for name, own in sorted(placed.items()):
+        erasures = lost_erasures.owed(site, name).notes
+        recovering = Recovering(site.back_since_us(), today, settled, erasures)
+        dues[name] = await site.host.io(stand_ins.missing, ledgers[name], own, recovering)
+    return Owed({name: each for name, each in dues.items() if each}, unplaced)
+
+
+def _datasets(site: SiteServices) -> tuple[dict[str, Ledger], dict[bytes, str | None]]:
+    """The site's, and those that only later backups have. Also each key's name, unless deleted."""
+    rows, views = site.rows.store.state, site.state.membership.heard
+    deleted = [(name, each.ids) for name, each in rows.deletions.items()]
+    deleted += ((name, ("",)) for name, each in rows.deletions.items() if each.first_generation)
+    deleted += (
+        each for p in site.peers if p in views for each in views[p].deleted_datasets.items()
+    )
+    keys: dict[bytes, str | None] = {key_of(n, each): None for n, ids in deleted for each in ids}
+    ledgers = {name: _copied(ledger) for name, ledger in rows.ledgers.items()}
+    for later in site.state.recovery.later_datasets:
+        if keys.setdefault(key_of(later.name, later.id), later.name):
+            ledgers.setdefault(later.name, Ledger(later))
+    for name, ledger in rows.ledgers.items():
+        keys |= dict.fromkeys(changes.keys_of(ledger), name)
+    return ledgers, keys
+
+
+def _copied(ledger: Ledger) -> Ledger:
+    other = copy(ledger)
+    for part in "receipts", "committed", "quarantines", "bars", "stamps":
+        setattr(other, part, copy(getattr(ledger, part)))
+    return other
+
+
+def _placed(
+    lost: list[Change], keys: dict[bytes, str | None], names: dict[bytes, str]
+) -> dict[str, list[Change]]:
+    """By dataset. A dataset of an unknown id goes by its name, unless the site has dropped it."""
+    dropped = sorted((each for each in lost if each.kind == "deletion"), key=by_time)
+    dropped_us = {each.named: each.time_us for each in dropped}
+    opened = {each.sealed_id for each in lost if each.dataset or each.named}
+    placed = defaultdict[str, list[Change]](list)
+    for each in lost:
+        if each.dataset in keys:
+            name = keys[each.dataset]
+        elif each.dataset:
+            was_dropped = each.time_us <= dropped_us.get(each.named, 0)
+            name = None if was_dropped else names.get(each.named, "")
+        else:
+            name = None if each.sealed_id in opened else ""
+        if name is not None:
+            placed[name].append(each)
+    return placed
+
+
+class Listing(NamedTuple):
+    """In words. Each dataset's steps are numbered across both."""
+
+    erasures: list[Finding]
+    changes: list[str]
+
+
+async def listing(site: SiteServices, with_rows: bool, with_erasures: bool) -> Listing:
+    """What a resumption asks for."""
+    notes, rows = site.state.recovery.lost_changes, site.rows.store.state
+    owed, erasures = await _owed(site, notes), lost_erasures.listed(site)
+    purged = {e.time_us for e in notes if e.purged}
+    details: dict[Note, str] = {}
+    causes = []
+    for name in sorted({*owed.dues, *erasures}):
+        lost = list(erasures.get(name, ())) if with_erasures else []
+        named = set(map(by_time, lost))
+        dues = [
+            due
+            for due in owed.dues.get(name, ())
+            if with_rows and due.change.time_us not in named
+            if with_erasures or due.change.kind != "readmission"
+        ]
+        steps: Iterable[Note | Due] = heapq.merge(lost, dues, key=_time_us)
+        words = []
+        for number, step in zip(range(1, STEPS + 1), steps, strict=False):
+            if isinstance(step, Note):
+                details[step] = _step(number, ["--purged"] * (step.time_us in purged))
+            else:
+                words.append(await _words(site, name, step, number))
+        if dues:
+            more = [f"and {len(dues) - len(words)} more"] * (len(dues) > len(words))
+            declare = "" if name in rows.ledgers else f"create dataset {name} again, and to "
+            causes.append(
+                f"site {site.name} has yet to {declare}repeat these changes of dataset {name}: "
+                + "; ".join([*words, *more])
+                + "; send them again in the order of their steps, under their old ids, and loads "
+                "with --replay"
+            )
+    causes += _unplaced_words(site, owed.unplaced) if with_rows else ()
+    return Listing(list(lost_erasures.missing(site, details if with_erasures else None)), causes)
+
+
+def _time_us(step: Note | Due) -> int:
+    return step.time_us if isinstance(step, Note) else step.change.time_us
+
+
+def _step(number: int, options: Iterable[str]) -> str:
+    given = " ".join(options)
+    return f"step {number}{f', with {given}' if given else ''}"
+
+
+async def _words(site: SiteServices, dataset: str, due: Due, number: int) -> str:
+    change, detail = due.change, _step(number, due.options)
+    if due.unnoted:
+        return (
+            f"every earlier {change.kind} that the site has lost, saved at "
+            f"{iso_time(change.saved_us)} or before ({detail}, which were too many to list)"
+        )
+    if change.kind == "quarantine" and site.rows.has_dataset(dataset):
+        with suppress(FarspanError):
+            key = await site.rows.key_of(dataset, change.row)
+            detail += f", of key {key!r}" * bool(key)
+    if due.counts:
+        detail += ", but what was added under that id had another effect, so load a new export"
+    elif due.tried:
+        detail += ", under a new id, since what was sent under that one had another effect"
+    return f"{_named(change)}, saved at {iso_time(change.saved_us)} ({detail})"
+
+
+def _named(change: Change) -> str:
+    if change.kind == "quarantine":
+        return "a quarantine" if change.lines else "the lifting of a quarantine"
+    what = f"{change.kind} {change.name}" if change.name else "a load without an id"
+    if change.kind == "readmission":
+        return f"{what} from {change.as_of}"
+    return f"{what}{f' of {change.day}' if change.day else ''}"
+
+
+def _unplaced_words(site: SiteServices, notes: list[Change]) -> Iterator[str]:
+    known = sorted({each.identity: each for each in notes if each.dataset}.values(), key=by_time)
+    if known:
+        named = (f"{_named(each)}, saved at {iso_time(each.saved_us)}" for each in known[:STEPS])
+        yield (
+            f"site {site.name} has lost {len(known)} changes of a dataset that it lacks: "
+            f"{'; '.join(named)}; create that dataset again, and repeat them"
+        )
+    if unread := sum(not each.dataset for each in notes):
+        yield (
+            f"site {site.name} has lost up to {unread} changes whose notes no key of these nodes "
+            "opens; put that time's authority.key beside a node's key, and start with empty nodes"
+        )

@@ -1,0 +1,281 @@
+"""Which of a dataset's lost changes nothing stands in for yet (journal/proof-of-a-repeat.md).
+
+A change of the site's own stands in for a lost one only if it provably has the same effect. No I/O.
+"""
+
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from datetime import date, timedelta
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from farspan.jobs import changes
+from farspan.jobs.changes import LIFTED, Change, Span, by_time
+from farspan.jobs.erasure_order import Note
+from farspan.jobs.left_out import LeftOut
+from farspan.rows.api import AsOf
+from farspan.rows.expiry import day_of
+from farspan.rows.state import FOREVER_US, Ledger
+from farspan.rows.table.erasures import barred
+
+
+class Recovering(NamedTuple):
+    """What the judgement needs of the site."""
+
+    back_us: int  # all that it has saved after this came after the loss, whatever the stamps say
+    today: date  # the earliest that it can be
+    known_us: Collection[int] = ()  # the stamps of the changes that earlier losses have settled
+    erasures: Sequence[Note] = ()  # that the dataset owes, with its readmissions
+
+
+class Due(NamedTuple):
+    """What the site must still send."""
+
+    change: Change
+    options: tuple[str, ...] = ()
+    tried: Change | None = None  # its own change that would be the repeat, but had another effect
+    counts: bool = False  # that is an addition whose rows are still there
+    unnoted: bool = False  # it stands for all of its kind before it, whose notes no site has kept
+
+
+def missing(ledger: Ledger, lost: Iterable[Change], site: Recovering) -> list[Due]:
+    """Oldest first."""
+    if not (lost := _distinct(lost)):
+        return []
+    judge, first_day = _Judge(ledger, lost, site), ledger.first_day(site.today) or date.min
+    dues = [*judge.quarantines(), *judge.readmissions(), *judge.unnoted(first_day)]
+    for day in {each.day for each in lost}:
+        if not (ledger.has_expired(day) or (day or date.max) < first_day):
+            dues += judge.rows_of(day)
+    return sorted(dues, key=lambda due: due.change.time_us)
+
+
+def _distinct(notes: Iterable[Change]) -> list[Change]:
+    """One note of each change, oldest first. A site may have told it in several forms."""
+    found: dict[object, Change] = {}
+    for note in sorted(notes, key=lambda each: (not each.named, not each.replayed)):
+        first = found.setdefault(note.identity, note)
+        if note.arrived_us < first.arrived_us:
+            found[note.identity] = replace(first, arrived_us=note.arrived_us)
+    return sorted(found.values(), key=by_time)
+
+
+def _originals(lost: list[Change]) -> list[Change]:
+    """Without the repeats from a recovery that was lost before it ended."""
+    found, seen, last = [], set[object](), dict[object, object]()
+    for each in lost:
+        is_quarantine = each.kind == "quarantine"
+        effect = each.lines, bool(each.full_since_us), each.purged, is_quarantine and each.name
+        by_id = (each.name or not each.named) and last.get(_id(each)) == effect
+        if not (by_id or (each.replayed and effect in seen)):
+            found.append(each)
+            last[_id(each)] = effect
+        seen.add(effect)
+    return found
+
+
+def _id(change: Change) -> tuple[str, str | bytes]:
+    """A later change with the same takes this one's place."""
+    return change.kind, change.name or change.lines
+
+
+class _Judge:
+    def __init__(self, ledger: Ledger, lost: list[Change], site: Recovering) -> None:
+        self._ledger, self._all_lost, self._site = ledger, lost, site
+        self._left_out = LeftOut(ledger.bars, site.erasures)
+        self._erased = sum(bar.keys for bar in ledger.bars if not bar.from_day)
+        originals = _originals(lost)
+        self._lost = defaultdict[object, list[Change]](list)  # by day, or else by kind
+        last = {_id(each): each for each in originals}
+        for each in (each for each in originals if last[_id(each)] is each):
+            self._lost[each.day if each.kind in ("load", "batch") else each.kind].append(each)
+        self._dropped_us = _dropped_us(originals)
+        self._lost_lines = {(_id(each), each.lines) for each in lost}
+
+        everything = Span(most=FOREVER_US)
+        since = everything._replace(after_us=min(lost[0].time_us, site.back_us))
+        older = (ledger.receipts.get(each.name) for each in lost if each.kind == "batch")
+        self._own = [changes.of_batch(r) for r in older if r and r.time_us <= since.after_us]
+        for kind, source in changes.SOURCES.items():
+            self._own += source(ledger, since if kind == "batch" else everything)
+        self._own.sort(key=by_time)
+        self._own_dropped_us = _dropped_us(self._own)
+        self._named = defaultdict[object, list[Change]](list)  # under the id of a lost change
+        self._others = defaultdict[object, list[Change]](list)  # by their lines
+        self._exports = defaultdict[date | None, list[Change]](list)  # full, and of new lines
+        lines = {each.lines for each in lost}
+        for each in self._own:
+            if each.name and _id(each) in last:
+                self._named[_id(each)].append(each)
+            else:
+                self._others[each.kind, each.lines].append(each)
+                self._exports[each.day] += [each] * bool(
+                    each.full_since_us and each.lines not in lines
+                )
+        self._used = set[object]()  # an addition stands in for only one
+        self._options = _options(self._own, originals, site.back_us)
+
+    def quarantines(self) -> Iterator[Due]:
+        """An erased row needs none, and one that is not quarantined needs no lifting."""
+        lost = self._lost["quarantine"]
+        marks = np.array([int(each.name, 16) for each in lost], np.uint64)
+        for each, erased in zip(lost, barred(marks, self._ledger.bars, date.max), strict=True):
+            own = self._named[_id(each)]
+            done = any(one.lines == each.lines and self._is_new(one, each) for one in own)
+            if not (erased or done or each.lines == (own[-1].lines if own else LIFTED)):
+                yield Due(each)
+
+    def readmissions(self) -> Iterator[Due]:
+        """Of equal ones only the last is needed, unless rows were saved between them."""
+        saves_us = [each.time_us for each in self._all_lost if each.as_of or each.day]
+        saves_us = sorted(set(saves_us) - {each.time_us for each in self._lost["readmission"]})
+        equal = defaultdict[bytes, list[Change]](list)
+        for each in self._lost["readmission"]:
+            equal[each.lines].append(each)
+        for group in equal.values():
+            places = [bisect_left(saves_us, each.time_us) for each in group]
+            needed = [a != b for a, b in pairwise([*places, -1])]
+            own = [one for each in group for one in self._named[_id(each)]]
+            own = sorted([*own, *self._others["readmission", group[0].lines]], key=by_time)
+            for each in (each for each, is_needed in zip(group, needed, strict=True) if is_needed):
+                alike = (e for e in own if (e.lines, e.purged) == (each.lines, each.purged))
+                if repeat := next(alike, None):
+                    own.remove(repeat)
+                else:
+                    tried = next(iter(self._named[_id(each)]), None)
+                    yield Due(each, ("--purged",) * each.purged, tried)
+
+    def rows_of(self, day: date | None) -> Iterator[Due]:
+        """Loads must come in their old order, but additions commute, and so do most batches."""
+        dropped_us = self._dropped_us.get(day, 0)
+        lost = [each for each in self._lost[day] if not self._is_exported(each, self._exports[day])]
+        kept_us = self._own_dropped_us.get(day, 0)
+        revived = any(
+            own.time_us >= kept_us and own.lines == each.lines and self._is_new(own, each)
+            for each in lost
+            if each.time_us < dropped_us
+            for own in self._candidates(each)
+            if own.name == each.name
+        )
+        loaded_us = replaced_us = 0  # the repeats of the last load, and the last that replaces
+        for each in (each for each in lost if each.time_us >= dropped_us):
+            after_us = 0
+            if each.kind == "load" and not each.full_since_us:
+                after_us = replaced_us if each.op == "add" else loaded_us
+            fits = (own for own in self._candidates(each) if self._repeats(own, each))
+            repeat = next((own for own in fits if own.time_us >= max(after_us, kept_us)), None)
+            if each.full_since_us and revived:
+                repeat = None
+            if repeat:
+                self._used |= {repeat.identity} if repeat.op == "add" else set()
+            elif not self._is_moot(each):
+                tried = next(reversed(self._named[_id(each)]), None)
+                tried = tried if tried and self._is_new(tried, each) else None
+                counts = bool(tried and tried.op == "add" and tried.time_us >= kept_us)
+                options = self._options.get(each.identity, ())
+                yield Due(each, options, tried, counts)
+                kept_us = FOREVER_US if each.full_since_us else kept_us
+            if each.full_since_us:  # those that overlapped it may come before or after it
+                loaded_us = replaced_us = 0
+            elif each.kind == "load" and each.op and not each.is_empty:
+                loaded_us = max(loaded_us, repeat.time_us if repeat else FOREVER_US)
+                replaced_us = replaced_us if each.op == "add" else loaded_us
+
+    def unnoted(self, first_day: date) -> Iterator[Due]:
+        """The changes that a note points to, and of which the site has no note."""
+        known = {*changes.stamps_of(self._ledger), *map(by_time, self._all_lost), 0}
+        tallies = {(own.kind, own.tally) for own in self._own}
+        matched_us = {e.kind: e.time_us for e in self._all_lost if (e.kind, e.tally) in tallies}
+        whole = [
+            own for day, each in self._exports.items() for own in each if own.history or not day
+        ]
+        gaps = {}
+        for each in self._all_lost:
+            if each.after_us in known or each.after_us in self._site.known_us:
+                continue
+            gap = replace(each, time_us=each.after_us, day=None, as_of=None)
+            has_expired = day_of(each.saved_us) + timedelta(1) < first_day
+            dropped = has_expired or gap.time_us < self._dropped_us.get(None, 0)
+            moot = each.kind != "quarantine" and (dropped or self._is_exported(gap, whole))
+            if not (moot or matched_us.get(each.kind, 0) >= each.time_us):
+                gaps[each.kind, gap.time_us] = Due(gap, unnoted=True)
+        return iter(gaps.values())
+
+    def _candidates(self, lost: Change) -> list[Change]:
+        others = self._others[lost.kind, lost.lines]
+        return sorted([*self._named[_id(lost)], *others], key=by_time)
+
+    def _is_new(self, own: Change, lost: Change) -> bool:
+        """Whether it is no part of the past that the lost change followed."""
+        return own.time_us > min(lost.time_us, self._site.back_us)
+
+    def _repeats(self, own: Change, lost: Change) -> bool:
+        if own.identity in self._used or (lost.full_since_us and not own.full_since_us):
+            return False
+        if not self._is_new(own, lost):
+            return bool(own.name) and (own.name, own.lines) == (lost.name, lost.lines)
+        if own.lines == lost.lines:
+            return self._left_out.is_alike(own, lost)
+        if (_id(own), own.lines) in self._lost_lines:  # those that the lost one corrected
+            return False
+        is_purged = (own.op, own.day) == (lost.op, lost.day) and own.users < lost.users
+        return own.corrects or (is_purged and lost.users - own.users <= self._erased)
+
+    def _is_moot(self, lost: Change) -> bool:
+        """Whether it only took back lines that the site does not have."""
+        has_lines = any(not own.is_empty for own in self._named[_id(lost)])
+        return lost.is_empty and not (lost.full_since_us or has_lines)
+
+    def _is_exported(self, lost: Change, exports: Iterable[Change]) -> bool:
+        """Whether a full load of new lines came after it. Replaced machines outlive a restore."""
+
+        def follows(own: Change) -> bool:
+            if own.as_of and lost.as_of and own.as_of.precedes(lost.as_of):
+                return False
+            dated = (lost.date_us or lost.time_us) < (own.date_us or own.time_us) < FOREVER_US
+            return own.time_us > (lost.arrived_us or self._site.back_us) or dated
+
+        return any(self._is_new(own, lost) and follows(own) for own in exports)
+
+
+def _dropped_us(made: Iterable[Change]) -> dict[date | None, int]:
+    """By day, the stamp before which full loads have dropped all."""
+    found: dict[date | None, int] = {}
+    for each in made:
+        found[each.day] = max(each.full_since_us, found.get(each.day, 0))
+    return found
+
+
+def _options(own: list[Change], lost: list[Change], back_us: int) -> dict[object, tuple[str, ...]]:
+    """What the repeat of each lost load or batch needs, by its identity."""
+    found: dict[object, tuple[str, ...]] = {}
+    added, newest, replaced = set[bytes](), AsOf(date.min), AsOf(date.min)
+    past = [each for each in own if each.time_us <= back_us]
+    for each in sorted([*past, *lost], key=by_time):
+        if each.kind == "batch":
+            full = ["as the end of a full load"] * bool(each.full_since_us)
+            found[each.identity] = *full, *[f"as_of {each.as_of}"] * bool(each.as_of)
+        elif each.kind == "load":
+            adds, dated = each.op == "add", each.as_of or newest
+            is_late = each.as_of and (
+                not replaced.precedes(dated) if adds else dated.precedes(newest)
+            )
+            wanted = {
+                "--op add": adds,
+                "--full": each.full_since_us,
+                "--correct": each.corrects,
+                "--day-column": each.history,
+                f"--as-of {each.as_of}": each.as_of,
+                "--any-day": is_late,
+                "--again": adds and each.lines in added and not each.corrects,
+            }
+            found[each.identity] = tuple(option for option, needed in wanted.items() if needed)
+            added |= {each.lines} if adds else set()
+            newest = max(newest, dated, key=lambda as_of: as_of.earliest)
+            if each.as_of and not adds:
+                replaced = max(replaced, dated, key=lambda as_of: as_of.latest)
+    return found
