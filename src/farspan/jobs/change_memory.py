@@ -106,11 +106,11 @@ class ChangeMemory:
         return site.state.recovery.settled_ids if history.losses and is_sure else None
 
     def _sealed_ids(self, _start: object, ids: list[int] | None) -> list[bytes]:
-        """There is one even for an empty list, which must take the old one's place too."""
+        """The first is empty, so that a list without any id takes the old one's place too."""
         if ids is None:
             return []
         ids, cipher = sorted(self._site.state.recovery.all_settled()), AESSIV(self._erasures.secret)
-        parts = (ids[first : first + IDS_A_NOTE] for first in range(0, len(ids) or 1, IDS_A_NOTE))
+        parts = [[], *(ids[first : first + IDS_A_NOTE] for first in range(0, len(ids), IDS_A_NOTE))]
         return [changes.seal(msgspec.msgpack.encode(part), cipher, b"ids") for part in parts]
 
     async def _take(self, peer: str, noted: Page, strays: Page, settled: Page) -> None:

@@ -14,7 +14,7 @@ from farspan.jobs.changes import Change, by_time, key_of
 from farspan.jobs.erasure_order import Note
 from farspan.jobs.site import SiteServices
 from farspan.jobs.stand_ins import Due, Recovering
-from farspan.rows.expiry import day_of
+from farspan.rows import expiry
 from farspan.rows.state import Ledger
 
 STEPS = 20  # of a dataset, in one message
@@ -32,11 +32,8 @@ async def any_due(site: SiteServices, lost: list[Change]) -> bool:
 
 async def _owed(site: SiteServices, notes: list[Change]) -> Owed:
     """The work grows with the site's past, so a thread does it, on copies of the ledgers."""
-    today, settled = (
-        day_of((await site.host.clock.read()).least_us),
-        site.state.recovery.all_settled(),
-    )
-    ledgers, keys = _datasets(site)
+    today = expiry.day_of((await site.host.clock.read()).least_us)
+    (ledgers, keys), settled = _datasets(site), site.state.recovery.all_settled()
     notes = [*notes, *changes.deletions_of(site.rows.store.state)]
     lost = changes.not_held(ledgers.values(), (e for e in notes if not e.is_among(settled)))
     placed = _placed(lost, keys, {changes.hash_of_name(name): name for name in ledgers})
@@ -53,9 +50,8 @@ def _datasets(site: SiteServices) -> tuple[dict[str, Ledger], dict[bytes, str | 
     rows, views = site.rows.store.state, site.state.membership.heard
     deleted = [(name, each.ids) for name, each in rows.deletions.items()]
     deleted += ((name, ("",)) for name, each in rows.deletions.items() if each.first_generation)
-    deleted += (
-        each for p in site.peers if p in views for each in views[p].deleted_datasets.items()
-    )
+    for peer in views.keys() & site.peers:
+        deleted += views[peer].deleted_datasets.items()
     keys: dict[bytes, str | None] = {key_of(n, each): None for n, ids in deleted for each in ids}
     ledgers = {name: _copied(ledger) for name, ledger in rows.ledgers.items()}
     for later in site.state.recovery.later_datasets:

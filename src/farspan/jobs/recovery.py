@@ -9,7 +9,7 @@ from itertools import chain
 
 from msgspec import Struct, field
 
-from farspan.jobs.changes import NOTED, Change, by_time
+from farspan.jobs.changes import NOTED, Change
 from farspan.jobs.erasure_order import Lost, Note, woven
 from farspan.jobs.history import Told
 from farspan.rows.api import Dataset, Quarantine
@@ -95,9 +95,7 @@ class Recovery(Struct):
     def settled(self) -> set[Note]:
         return set(self.unfiled).union(*self.past.values())
 
-    def settle(
-        self, dormant: Collection[str] = (), files: bool = True, by_ids: bool = True
-    ) -> None:
+    def settle(self, dormant: Collection[str] = (), files: bool = True, ids: bool = True) -> None:
         kept = {dataset: self.owed.pop(dataset) for dataset in dormant if dataset in self.owed}
         for dataset, sources in self.owed.items():
             name, lists = name_of(dataset), [lost.notes for lost in sources.values()]
@@ -106,11 +104,9 @@ class Recovery(Struct):
                 self.past[name] = list(dict.fromkeys(notes))
             else:
                 self.unfiled = list(dict.fromkeys(chain(self.unfiled, *lists)))
-        if by_ids:
-            ids = (
-                (each.time_us, each.sealed_id) for each in sorted(self.lost_changes, key=by_time)
-            )
-            self.settle_ids(filter(None, chain(*ids)))
+        if ids:
+            pairs = sorted((each.time_us, each.sealed_id) for each in self.lost_changes)
+            self.settle_ids(filter(None, chain(*pairs)))
         else:
             self._settle_changes(self.lost_changes)
         self.owed, self.witnesses, self.lost_changes = kept, {}, []

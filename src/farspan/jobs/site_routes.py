@@ -170,11 +170,9 @@ class SiteRoutes:
         if not site.is_proven():
             raise NotReady(site.unproven)
         askings, owed = site.state.askings, len(site.state.recovery.lost_changes)
-        reloaded, lacks = resume.rows == "reloaded", []
-        missing, causes = await lost_changes.listing(
-            site, reloaded, not resume.accept_lost_erasures
-        )
-        if missing and not resume.accept_lost_erasures:
+        reloaded, erased, lacks = resume.rows == "reloaded", not resume.accept_lost_erasures, []
+        missing, causes = await lost_changes.listing(site, reloaded, erased)
+        if missing and erased:
             lacks.append(f"{'; '.join(each.cause for each in missing)}. {missing[0].advice}")
         if reloaded and (causes := [*dropped.not_back(site), *causes]):
             lacks.append(f"{'; '.join(causes[: lost_erasures.NAMED])}; or pass --accept-loss")

@@ -7,7 +7,7 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from datetime import date, timedelta
-from itertools import pairwise
+from itertools import chain, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -190,9 +190,7 @@ class _Judge:
         known = {*changes.stamps_of(self._ledger), *map(by_time, self._all_lost), 0}
         tallies = {(own.kind, own.tally) for own in self._own}
         matched_us = {e.kind: e.time_us for e in self._all_lost if (e.kind, e.tally) in tallies}
-        whole = [
-            own for day, each in self._exports.items() for own in each if own.history or not day
-        ]
+        whole = [own for own in chain(*self._exports.values()) if own.history or not own.day]
         gaps = {}
         for each in self._all_lost:
             if each.after_us in known or each.after_us in self._site.known_us:
@@ -261,16 +259,14 @@ def _options(own: list[Change], lost: list[Change], back_us: int) -> dict[object
             found[each.identity] = *full, *[f"as_of {each.as_of}"] * bool(each.as_of)
         elif each.kind == "load":
             adds, dated = each.op == "add", each.as_of or newest
-            is_late = each.as_of and (
-                not replaced.precedes(dated) if adds else dated.precedes(newest)
-            )
+            is_late = not replaced.precedes(dated) if adds else dated.precedes(newest)
             wanted = {
                 "--op add": adds,
                 "--full": each.full_since_us,
                 "--correct": each.corrects,
                 "--day-column": each.history,
                 f"--as-of {each.as_of}": each.as_of,
-                "--any-day": is_late,
+                "--any-day": each.as_of and is_late,
                 "--again": adds and each.lines in added and not each.corrects,
             }
             found[each.identity] = tuple(option for option, needed in wanted.items() if needed)
