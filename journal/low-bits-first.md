@@ -22,8 +22,8 @@ The trials ran in one process at six sites, with `Layout.small` turned off. The 
 | Parity over the lines' high bits, which mends some lines with no round trip | When more lines wrap than it can mend, it needs the round trip after all. Not built. |
 | **The low bits and a checksum of each line, and then the high bits of the lines that fail** | Chosen, for large jobs. No total changes. |
 
-The checksum is a sum of the line's whole masked integers times public odd numbers, and has 16 bits more than the low part. So it shows no more than the masked integers would, and the privacy proof stands as it is.
-One wrapped line in 65,536 passes, which spoils one item's step in one round.
+A checksum is a sum of the high bits of the line's masked integers times public odd numbers. So it shows no more than the masked integers would, and the privacy proof stands as it is.
+A line has three of 16 bits. With only one, [wrapped lines passed](bug-wrapped-line-passed-its-checksum.md).
 
 For `secure`, only the owner could take off the expected value before masking, and so spare a mix. But a message would then depend on who owns the strip, and one mask could cover two values. So the owner takes it off the total.
 

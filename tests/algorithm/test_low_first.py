@@ -56,6 +56,20 @@ def test_only_the_lines_that_wrap_around_cross_again(likely, most):
     assert np.array_equal(total, offs) and np.array_equal(asked, large.any(axis=1))
 
 
+@pytest.mark.parametrize("times", [1, 2**16])
+def test_none_of_a_million_wrapped_lines_passes_its_checksums(times):
+    """With one checksum of 16 bits, about 30 did, and all that wrapped around 2^16 times."""
+    rng, shape = np.random.default_rng(0), (2**20, 8)
+    offs = rng.integers(1, 2**12, shape) * times << 4
+    words = Words(Bits(np.full(8, 4), np.full(shape, 17 + times.bit_length())), 0, 0)
+    offs[:, 1:] *= times == 1
+    lows = [
+        message(words.split(*each)[0])
+        for each in zip(masks_of((0, 1, 2)), divided(offs, rng), strict=True)
+    ]
+    assert np.unpackbits(unpack(words.wrapped(lows, 0), len(offs))[0]).all()
+
+
 def test_dropped_bits_leave_the_checksums_right():
     rng, shape = np.random.default_rng(0), (LINES, WIDTH)
     exact = rng.integers(-16, 16, shape) + 500 * (np.arange(LINES) % 5 == 0)[:, None]

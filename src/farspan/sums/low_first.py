@@ -1,9 +1,9 @@
 """A masked sum that sends the high bits only of the lines that need them.
 
 A masked integer is random, so it cannot be compressed, and must be as wide as its total may be.
-Most totals are far smaller than that. So each site first sends the low bits, and a checksum of each
-line's whole masked integers. Checksums are linear, so the owner sees which lines' totals have
-wrapped around, and asks for their high bits. That takes one more round trip.
+Most totals are far smaller than that. So each site first sends the low bits, and checksums of the
+other bits of each line. Checksums are linear, so the owner sees which lines' totals have wrapped
+around, and asks for their high bits. That takes one more round trip.
 
 All that a site sends follows from its masked integers, so nobody learns more than from those.
 journal/low-bits-first.md has the figures.
@@ -24,8 +24,9 @@ from farspan.kernels import fields
 from farspan.keystream import KEY_BYTES, Key
 from farspan.sums.masked import Masks, signed
 
-# One wrapped line in 65,536 passes for sound. A total only proposes a direction, so that is safe.
-_CHECK_BITS = 16
+# A line with one wrapped value fails every checksum, and one with more passes each with a chance of
+# 2^-15. The widest job has about 2^30 lines in all its rounds.
+_CHECKSUMS, _CHECK_BITS = 3, 16
 
 
 class Bits(NamedTuple):
@@ -50,24 +51,31 @@ class Words:
         self._most = bits.most.astype(np.uint8, copy=False)
         self._low = np.minimum(bits.likely.astype(np.uint8, copy=False), self._most)
         self._high = self._most - self._low
-        checks = np.minimum(self._low.max(axis=1, initial=0) + _CHECK_BITS, 64 - dropped)
-        self._checks = checks * self._high.any(axis=1)
+        low, high = (bits.max(axis=1, initial=0) for bits in (self._low, self._high))
+        checks = np.minimum(high.clip(_CHECK_BITS), 64 - dropped - low) * (high > 0)
+        self._checks = np.repeat(checks[:, None], _CHECKSUMS, axis=1)
+        self._masked_bits = int(max(self._most.max(initial=0), (low + checks).max(initial=0)))
+        self._check_type = np.min_scalar_type((1 << int(checks.max(initial=_CHECK_BITS))) - 1)
         public = Key(bytes(KEY_BYTES)).derive(round, part)
-        self._factors = public.integers(self._low.shape[1:], np.uint32) | 1
+        self._factors = public.integers((_CHECKSUMS, self._low.shape[1]), self._check_type) | 1
 
     def split(self, masks: Masks, integers: Array) -> tuple[bytes, Array]:
         """A site's first message, and the bits that it holds back."""
-        most = int(max(self._most.max(initial=0), self._checks.max(initial=0)))
-        words = masks.hidden(self._part, integers, most, self._dropped)
-        low = fields.packed(words, self._low), fields.packed(self._sums(words), self._checks)
+        words = masks.hidden(self._part, integers, self._masked_bits, self._dropped)
+        high = words >> self._low
+        low = fields.packed(words, self._low), fields.packed(self._sums(high), self._checks)
         narrow = np.min_scalar_type((1 << int(self._high.max(initial=0))) - 1)
-        return pack(*low, compress=False), (words >> self._low).astype(narrow)
+        return pack(*low, compress=False), high.astype(narrow)
 
     def wrapped(self, lows: list[Message], centre: Array | int) -> bytes:
         """The owner's first answer: the lines whose low bits do not add up to their totals."""
         low, checks = self._added(lows, self._low, self._checks)
-        totals = signed(low - centre, self._low) + centre
-        return pack(np.packbits(signed(self._sums(totals) - checks, self._checks) != 0))
+        low -= centre
+        high = signed(low, self._low)  # that the sites have in all, if nothing has wrapped
+        high -= low
+        high >>= self._low
+        misses = self._sums(high).astype(np.int64) - checks
+        return pack(np.packbits(signed(misses, self._checks).any(axis=1)))
 
     def rest(self, held: Array, wrapped: Message) -> bytes:
         """A site's second message."""
@@ -82,8 +90,8 @@ class Words:
         low[lines] += self._added(highs, self._high[lines])[0] << self._low[lines]
         return signed(low - centre, np.where(lines[:, None], self._most, self._low))
 
-    def _sums(self, words: Array) -> Array:
-        return np.asarray(np.einsum("ij,j->i", words, self._factors.astype(words.dtype)))
+    def _sums(self, high: Array) -> Array:
+        return np.asarray(np.einsum("ij,cj->ic", high.astype(self._check_type), self._factors))
 
     def _lines(self, wrapped: Message) -> Array:
         (flags,) = wrapped.arrays(("u1", -(-len(self._low) // 8)))
