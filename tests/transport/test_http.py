@@ -1,9 +1,13 @@
 import asyncio
 import http.client
 import re
+import socket
+import threading
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -17,7 +21,7 @@ from farspan.transport import memory
 from farspan.transport.http import json_response, path_name, query, read_body, read_json, reserve
 from farspan.transport.patience import Patience
 from tests.support.keys import Layout
-from tests.support.site import eventually
+from tests.support.site import eventually, patient_clients
 from tests.support.waiting import until
 from tests.transport.servers import running
 
@@ -163,12 +167,43 @@ def test_connections_past_the_limit_are_closed(run):
         ask = {"verb": "GET", "path": url("things", "x"), "address": connection.addresses[0]}
         connection.request(**ask)
         with Connection(connection.profile, retry_s=0) as other:
-            with pytest.raises(Unavailable):
+            with pytest.raises(Unavailable, match="connections that `max_connections` allows"):
                 other.request(**ask)
             connection.close()
             other.request(**ask, retry_s=30)
 
     run(test, Limits(max_connections=1))
+
+
+def test_a_burst_is_served_up_to_the_limit_and_the_rest_are_told_why_not(run):
+    async def stand_still(arrived):
+        arrived.wait()
+
+    def test(connection, routes, wait):
+        address, arrived = connection.addresses[0], threading.Barrier(13)
+        clients = [Connection(connection.profile, retry_s=0) for _ in range(12)]
+        connect = socket.create_connection
+
+        def connected(*args, **options):
+            sock = connect(*args, **options)
+            arrived.wait()
+            return sock
+
+        def ask(client):
+            try:
+                return bool(client.request("GET", url("things", "x"), address=address))
+            except Unavailable as error:
+                return "`max_connections`" in str(error) and "refused"
+
+        with ThreadPoolExecutor(13) as pool, patch("socket.create_connection", connected):
+            pool.submit(wait, stand_still(arrived))
+            answers = Counter(pool.map(ask, clients))
+        for client in clients:
+            client.close()
+        assert answers == {True: 8, "refused": 4}
+
+    with patient_clients():
+        run(test, Limits(max_connections=8))
 
 
 def test_the_client_rides_out_dead_and_unavailable_nodes(run):

@@ -4,18 +4,45 @@ import asyncio
 import logging
 import socket
 from itertools import count
+from typing import cast
 
+from farspan.compatible import encode
 from farspan.config import NodeConfig
+from farspan.errors import Unavailable
 from farspan.supervisor import Supervisor
 from farspan.transport import sockets
+from farspan.transport.api import Failure
 from farspan.transport.http import Api
 from farspan.transport.identity import Identity
 from farspan.transport.rpc import HANDSHAKE_TIMEOUT_S, Rpc
 
 TLS_HANDSHAKE = b"\x16"
 ACCEPT_PAUSE_S = 0.1
+REFUSED_AT_ONCE = 64
 
 logger = logging.getLogger(__name__)
+
+
+class _Refusal(asyncio.Protocol):
+    """Answers a connection's first request with an error. The client then closes it."""
+
+    def __init__(self, error: Unavailable) -> None:
+        body = encode(Failure.of(error))
+        self._answer = (
+            b"HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\n"
+            b"Content-Length: %d\r\nConnection: close\r\n\r\n%b" % (len(body), body)
+        )
+        self.ended = asyncio.Event()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+
+    def data_received(self, data: bytes) -> None:
+        self._transport.write(self._answer)
+        self._answer = b""
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.ended.set()
 
 
 class Server:
@@ -28,6 +55,8 @@ class Server:
         self.api = Api(config, self.identity)
         self._runner = self.api.runner()
         self._tasks: set[asyncio.Task[None]] = set()
+        self._shaking: set[asyncio.BaseProtocol] = set()  # admitted, and still in the handshake
+        self._refusing = asyncio.Semaphore(REFUSED_AT_ONCE)
 
     async def start(
         self, listener: socket.socket | None = None, supervisor: Supervisor | None = None
@@ -97,15 +126,40 @@ class Server:
 
     async def _serve_https(self, sock: socket.socket) -> None:
         # Only HTTPS is refused at the limit, so that readers cannot crowd out the site's nodes.
-        if self._runner.server is None or self.connections() > self.config.limits.max_connections:
+        if (http := self._runner.server) is None:
             return
+        if len(self._shaking.union(http.connections)) >= self.config.limits.max_connections:
+            await self._refuse(sock)
+            return
+        self._shaking.add(handler := http())
+        try:
+            await self._shake_hands(sock, handler)
+        finally:
+            self._shaking.discard(handler)
+
+    async def _refuse(self, sock: socket.socket) -> None:
+        """A few at a time, as TLS takes memory. One that cannot be told in time is just closed."""
+        most = self.config.limits.max_connections
+        cause = f"node {self.config.node} has the {most} connections that `max_connections` allows"
+        refusal = _Refusal(Unavailable(cause))
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_S), self._refusing:
+            transport = await self._shake_hands(sock, refusal)
+            try:
+                await refusal.ended.wait()
+            finally:
+                transport.abort()
+
+    async def _shake_hands(
+        self, sock: socket.socket, protocol: asyncio.BaseProtocol
+    ) -> asyncio.Transport:
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        await asyncio.get_running_loop().connect_accepted_socket(
-            self._runner.server,
+        transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
+            lambda: protocol,
             socket.socket(fileno=sock.detach()),
             ssl=self.identity.server_context,
             ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
         )
+        return transport
 
     async def _serve_node(self, sock: socket.socket, greeting: bytes) -> None:
         sockets.tune(sock)
