@@ -1,6 +1,8 @@
 """`farspan fit --evaluate` measures on entries that its jobs never saw."""
 
+import gc
 import json
+import weakref
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -8,8 +10,11 @@ import pytest
 import scipy.sparse as sp
 
 from farspan import Model
+from farspan.cli.fit import _fitted_here
+from farspan.cli.progress import Steps
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.sources import open_sources
+from farspan.sim import local_fit
 from farspan.sim.fitting import read_inputs
 from farspan.sim.held_out import Split
 from tests.client.support import fitted
@@ -91,3 +96,24 @@ def test_what_cannot_be_done_is_named(tmp_path):
     for options, words in ([], "pass --out DIR"), (["--evaluate"], "recall cannot be measured"):
         done = farspan("fit", "-k", 2, *options, *files)
         assert done.returncode == 2 and words in done.stderr
+
+
+def test_a_trial_does_not_keep_the_garbage_of_the_last_one(tmp_path, monkeypatch):
+    class Rows:
+        pass
+
+    def fit(*_):
+        alive.append(sum(each() is not None for each in made))
+        rows = Rows()
+        rows.cycle = rows
+        made.append(weakref.ref(rows))
+
+    made, alive = [], []
+    monkeypatch.setattr(local_fit, "fit", fit)
+    try:
+        for _ in range(3):
+            with _fitted_here(None, None, None, {"policy": "open"}, 1, Steps(quiet=True)):
+                pass
+    finally:
+        gc.unfreeze()
+    assert alive == [0, 0, 0]

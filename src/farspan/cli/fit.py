@@ -236,6 +236,7 @@ def _fitted_here(
 ) -> Iterator["Fitted"]:
     from farspan.sim.local_fit import fit
 
+    gc.collect()  # or an earlier trial's rows, which lie in cycles, would be frozen for good
     gc.freeze()
     policy, threads = shape["policy"], shape.get("threads")
     with ended_by_signals() as defer_signals, ExitStack() as stack:
