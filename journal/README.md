@@ -556,6 +556,14 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Held-out figures from one version](evaluation.md)
 - [A site's own vectors for rare items](rare-items.md)
 
+## The documented limits
+
+- [A wrapped line passed its checksum](bug-wrapped-line-passed-its-checksum.md)
+- [Quadratic steps held the event loop](bug-quadratic-steps-held-the-loop.md)
+- [Lookups stalled after months of new items](bug-lookups-stalled-after-months.md)
+- [A burst over the limit lost every connection](bug-burst-lost-every-connection.md)
+- [`fit --evaluate` kept the rows of every trial](bug-evaluate-kept-every-trial.md)
+
 ## Operations and testing
 
 - [Checking the promises of 0.11.0](checking-the-promises-of-0.11.0.md)

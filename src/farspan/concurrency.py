@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import logging
 import math
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from time import monotonic
 from typing import Any, TypeVar, cast
 
 T = TypeVar("T")
 U = TypeVar("U")
+
+_TURN_S, _PAUSE_S = 0.01, 0.001  # a request takes many turns of the loop, so one would starve it
 
 logger = logging.getLogger(__name__)
 
@@ -34,6 +36,16 @@ async def together_within(
             return await work(unit)
 
     return await together(map(one, units))
+
+
+async def in_turns(things: Iterable[T]) -> AsyncIterator[T]:
+    """For a long loop on the event loop: lets all else run now and then, so state may change."""
+    due_s = monotonic() + _TURN_S
+    for each in things:
+        if monotonic() > due_s:
+            await asyncio.sleep(_PAUSE_S)
+            due_s = monotonic() + _TURN_S
+        yield each
 
 
 async def both(first: Awaitable[T], second: Awaitable[U]) -> tuple[T, U]:

@@ -63,12 +63,18 @@ class Ledger:
     def members(self) -> dict[str, Books]:
         """The site's shared books, or else the dataset's own with its twins', and theirs."""
         alike = {n: books for n, books in self.site.items() if books.shared == self.own.shared}
-        names = [self.dataset]
+        if self.own.shared:
+            return {self.dataset: self.own} | dict(sorted(alike.items()))
+        linked = defaultdict[str, set[str]](set)
+        for name, books in alike.items():
+            for twin in filter(alike.__contains__, books.twins):
+                linked[name].add(twin)
+                linked[twin].add(name)
+        names, seen = [self.dataset], {self.dataset}
         for name in names:
-            twins = alike.get(name, self.own).twins
-            linked = (n for n, b in alike.items() if b.shared or n in twins or name in b.twins)
-            names += sorted(set(linked) - set(names))
-        return {name: alike.get(name, self.own) for name in names}
+            names += sorted(linked[name] - seen)
+            seen |= linked[name]
+        return {name: alike[name] for name in names}
 
     @property
     def renewal(self) -> Renewal | None:

@@ -58,7 +58,7 @@ class Budget:
 
     def sharing(self, dataset: str) -> set[str]:
         """The datasets of its ledger, also those that have had no job yet."""
-        site = {each.name: Books.new() for each in self._rows.datasets()} | self._table.state
+        site = dict.fromkeys(self._rows.store.state.ledgers, Books.new()) | self._table.state
         return set(Ledger(site, dataset).members)
 
     def offer(
@@ -221,9 +221,9 @@ class Budget:
 
     def _longest_days(self, dataset: str) -> int:
         """Of the windows of its ledger's datasets."""
-        sharing = self.sharing(dataset)
-        windows = (each.window_days or 0 for each in self._rows.datasets() if each.name in sharing)
-        return max(windows, default=0)
+        ledgers = self._rows.store.state.ledgers
+        declared = self.sharing(dataset) & ledgers.keys()
+        return max((ledgers[name].dataset.window_days or 0 for name in declared), default=0)
 
     def _purpose(
         self,

@@ -50,7 +50,7 @@ class Declarations:
 
     def _spread_of(self, mine: set[tuple[str, str]]) -> Spread:
         site = self._site
-        pending = [peer for peer in site.peers if mine.intersection(self._due(peer))]
+        pending = [peer for peer in site.peers if any(self._lacks(peer, *key) for key in mine)]
         conflicts = {
             peer: delivery.conflict
             for key in sorted(mine)
@@ -62,22 +62,22 @@ class Declarations:
     def _delivery(self, kind: str, name: str, peer: str) -> Delivery | None:
         return self._site.deliveries(kind, name).get(peer)
 
+    def _lacks(self, peer: str, kind: str, name: str) -> bool:
+        site = self._site
+        if site.identity(kind, name) is None:
+            return False
+        if (had := self._delivery(kind, name, peer)) is None:
+            return True
+        size = (
+            site.state.models[name].revision if kind == "model" else site.rows.dataset(name).columns
+        )
+        return had.size < size and not had.conflict
+
     def _due(self, peer: str) -> Iterator[tuple[str, str]]:
         """The kind and name of each declaration that a site lacks, datasets first."""
-        site = self._site
-
-        def lacks(kind: str, name: str, size: int) -> bool:
-            if site.identity(kind, name) is None:
-                return False
-            had = self._delivery(kind, name, peer)
-            return had is None or (had.size < size and not had.conflict)
-
-        for dataset in site.rows.datasets():
-            if lacks("dataset", dataset.name, dataset.columns):
-                yield "dataset", dataset.name
-        for name, model in site.state.models.items():
-            if lacks("model", name, model.revision):
-                yield "model", name
+        keys = [("dataset", each.name) for each in self._site.rows.datasets()]
+        keys += [("model", name) for name in self._site.state.models]
+        return (key for key in keys if self._lacks(peer, *key))
 
     def _sendable(self, peer: str) -> Iterator[tuple[str, str]]:
         """One that no day's limit has room for must not hold up the others."""

@@ -18,7 +18,7 @@ import uvloop
 from farspan import failpoints
 from farspan.config import NodeConfig, load_node
 from farspan.errors import FarspanError, Unavailable
-from farspan.node import folder, logs, warm
+from farspan.node import folder, lag, logs, warm
 from farspan.node.launch import become_node
 from farspan.node.node import Node
 from farspan.node.probes import Probes
@@ -63,6 +63,7 @@ async def _run(config: NodeConfig, faults_file: Path) -> bool:
     node = Node(config)
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, node.process.stopping.set)
+    lag.watch_loop()
     await node.start()
     if config.health_listen:
         await Probes(node.process.health).start(config.health_listen)

@@ -12,6 +12,7 @@ from msgspec import Meta
 
 from farspan.border.api import LinkState
 from farspan.border.service import Border
+from farspan.concurrency import in_turns
 from farspan.errors import FarspanError, NotFound
 from farspan.jobs.reach import LINKS, REACH_TIMEOUT_S
 from farspan.jobs.service import JobService
@@ -93,6 +94,11 @@ class Status:
             self._farms.by_model(0 if shared else WAIT_S),
             self._awaited(),
         )
+        datasets = [
+            self._dataset(each.name, awaited.get(each.name))
+            async for each in in_turns(self._rows.datasets())
+            if self._rows.has_dataset(each.name)
+        ]
         jobs = await self._jobs.statuses(limit=len(site.state.open) + ENDED_JOBS_SHOWN)
         sites = self._jobs.sites.overview()
         status = SiteStatus(
@@ -102,9 +108,7 @@ class Status:
             leader=host.log.leader,
             nodes=nodes,
             links={peer: link for peer, link in links.items() if peer in sites.members},
-            datasets=[
-                self._dataset(each.name, awaited.get(each.name)) for each in self._rows.datasets()
-            ],
+            datasets=datasets,
             models={
                 model: next((v for v in self._versions.reads.summaries(model) if v.latest), None)
                 for model in self._jobs.models()

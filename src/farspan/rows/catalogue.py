@@ -2,6 +2,7 @@
 
 import asyncio
 import bisect
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import cached_property
 from itertools import pairwise
@@ -70,6 +71,9 @@ class Names:
     def matches(self, other: "Names") -> tuple[NDArray[np.int32], NDArray[np.int32]]:
         """Of equal names: their positions in `other`, and their first positions here."""
         (order, hashes), (their_order, wanted) = self._index, other._index
+        if len(hashes) < len(wanted):  # so that many small pieces cost no more than a large one
+            near = _places_of(hashes, wanted)
+            their_order, wanted = their_order[near], wanted[near]
         at = hashes.searchsorted(wanted)
         met = hashes.take(at, mode="clip") == wanted
         at, theirs = at[met], their_order[met]
@@ -91,6 +95,7 @@ class Catalogues:
         self._expiry: asyncio.TimerHandle | None = None
         self._loading = asyncio.Lock()
         self._awaiting = asyncio.Lock()
+        self._matching = defaultdict[str, asyncio.Lock](asyncio.Lock)  # by dataset
         self._awaited_columns: dict[str, tuple[str, NDArray[np.int32]]] = {}  # by piece's file
         self._counts: dict[str, tuple[object, asyncio.Task[int] | None]] = {}  # by dataset
         self.before_declaring: Callable[[str], Awaitable[None]] = lambda _name: asyncio.sleep(0)
@@ -266,19 +271,22 @@ class Catalogues:
 
     async def awaited_columns(self, name: str) -> NDArray[np.int32]:
         """The column of each awaited name, MAX_COLUMNS if it has none yet, or LOST."""
-        pieces, parts = self._pieces(name), [np.zeros(0, np.int32)]
-        digest = pieces[-1].digest if pieces else ""
-        for piece in list(self._store.state.ledger(name).awaited):
-            if self._is_lost(piece):
-                parts.append(np.full(piece.stop - piece.first, LOST, np.int32))
-                continue
-            known = self._awaited_columns.get(piece.file)
-            if not known or known[0] != digest:
-                (names,) = await self._load([piece])
-                known = digest, await self._find(pieces, names.texts, piece.trimming)
-                self._awaited_columns[piece.file] = known
-            parts.append(known[1])
-        return np.concatenate(parts)
+        async with self._matching[name]:  # those who ask meanwhile find the work done
+            pieces, awaited = self._pieces(name), list(self._store.state.ledger(name).awaited)
+            digest, known = pieces[-1].digest if pieces else "", self._awaited_columns
+            readable = {piece for piece in awaited if not self._is_lost(piece)}
+            stale = [p for p in readable if p.file not in known or known[p.file][0] != digest]
+            for trimming in {piece.trimming for piece in stale}:
+                own = [piece for piece in stale if piece.trimming == trimming]
+                parts = [names.texts for names in await self._load(own)]
+                found = await self._find(pieces, await self._host.io(Texts.join, parts), trimming)
+                split = np.split(found, np.cumsum([*map(len, parts)])[:-1])
+                known |= {p.file: (digest, part) for p, part in zip(own, split, strict=True)}
+        columns = (
+            known[p.file][1] if p in readable else np.full(p.stop - p.first, LOST, np.int32)
+            for p in awaited
+        )
+        return np.concatenate([np.zeros(0, np.int32), *columns])
 
     async def awaited_page(self, name: str, first: int) -> Items:
         """Some of the awaited names that the catalogue still lacks, from the `first` of those."""
@@ -431,6 +439,14 @@ def _decode(site: str, payload: bytes) -> Declaration:
     if step.version != _VERSION:
         raise BadInput(f"the declaration has format {step.version}, not {_VERSION}")
     return step
+
+
+def _places_of(few: Hashes, many: Hashes) -> NDArray[np.int64]:
+    """Where `many` has any of the `few`. Both are sorted."""
+    few = np.delete(few, np.flatnonzero(few[1:] == few[:-1]))
+    stops = many.searchsorted(few, "right")
+    counts = stops - many.searchsorted(few)
+    return np.asarray(np.repeat(stops - counts.cumsum(), counts) + np.arange(counts.sum()))
 
 
 def _piece_at(pieces: Sequence[Piece], column: int) -> int:

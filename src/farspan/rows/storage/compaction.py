@@ -3,7 +3,8 @@
 import asyncio
 import logging
 import random
-from collections import Counter
+from bisect import bisect_left, bisect_right
+from collections import Counter, defaultdict
 from copy import copy
 from datetime import date
 from itertools import cycle, islice, pairwise
@@ -123,10 +124,9 @@ class Compactor:
         ledger = store.state.ledger(dataset)
         if ledger.compacted != (ledger.horizon_us, ledger.erased_us):
             await self._compact(ledger)
-        parts = store.state.ledger(dataset).segments_in(0, 1).values()
-        joinable = Counter(part.day for part in parts if part.stop - part.start == SLOTS)
-        for day in (day for day, count in joinable.items() if count > 1):
-            while small := self._small_segments(store.state.ledger(dataset), day):
+        parts = store.state.ledger(dataset).segments_in(0, 1)
+        for day, files in retention.by_day(parts, lambda file: parts[file].day).items():
+            while small := self._small_segments(store.state.ledger(dataset), files):
                 await self._join(store.state.ledger(dataset), small, day)
         await archives.archive_if_due(store, dataset)
 
@@ -136,20 +136,19 @@ class Compactor:
         steps, goal = ledger.steps, (ledger.horizon_us, ledger.erased_us)
         inputs = Counter(s.day for s in ledger.segments.values() if s.first_us <= goal[0])
         plans, unread = [], retention.unread(state, ledger)
-        apart = [each for each in [*ledger.retired, ledger.newest] if each and each not in unread]
+        gone = set(unread)
+        apart = [each for each in [*ledger.retired, ledger.newest] if each and each not in gone]
         undone = (each for each in apart if each.from_us > goal[1] and not each.day)
         undo_us = min((each.first_us - 1 for each in undone), default=-1)
-        for day in [*sorted(filter(None, inputs)), None]:
-            fences = [*state.fences(dataset.name), *_load_fences(ledger, day, apart)]
-            if state.replaying:
-                fences += [us - 1 for load, us in ledger.interrupted if load.day == day]
-            if state.replaying or ledger.summed_us is not None:
-                # A replay may yet correct any addition, or drop just the rows from before it.
-                receipts = ledger.receipts.values()
-                fences += {r.time_us - 1 for r in receipts if r.day == day and r.op == "add"}
-            periods = retention.periods_in_use(state, ledger, day)
+        days = [*sorted(filter(None, inputs)), None]
+        periods = retention.periods_in_use(state, ledger, days)
+        pinned, of_loads = state.fences(dataset.name), _load_fences(state, ledger, apart)
+        for day in days:
+            fences = [*pinned, *of_loads[day]]
+            for stamp_us in ledger.writers_of(day).apart:
+                fences += [stamp_us - 1, stamp_us]
             plans.append(
-                Merge({}, 0, SLOTS, day, fences, goal[0], periods, goal[1], undo_us, unread)
+                Merge({}, 0, SLOTS, day, fences, goal[0], periods[day], goal[1], undo_us, unread)
             )
         progress = Progress(dataset, steps, Room(self._store))
         for whole in plans:
@@ -212,14 +211,16 @@ class Compactor:
                     merges.append(Merge(group, low, high, day))
             await self._step(progress, merges)
 
-    def _small_segments(self, ledger: Ledger, day: date | None) -> dict[str, Segment]:
+    def _small_segments(self, ledger: Ledger, files: list[str]) -> dict[str, Segment]:
         """A day's small segments, if there are enough to join, and no more than fit in one part."""
         state, room_bytes = self._store.state, self._shards.part_bytes
         enough = SMALL_SEGMENTS if len(ledger.segments) < MANY_SEGMENTS else LARGER_SEGMENTS
+        if len(files) < enough:
+            return {}
         limit_bytes = room_bytes // enough
         small = {}
-        for file, part in ledger.segments_in(0, 1).items():
-            if part.day == day and part.stop - part.start == SLOTS:
+        for file in files:
+            if (part := ledger.segments.get(file)) and part.stop - part.start == SLOTS:
                 size_bytes = state.files[file].size_bytes
                 if size_bytes <= min(limit_bytes, room_bytes):
                     small[file] = copy(part)
@@ -300,20 +301,25 @@ def _take(sizes_bytes: dict[str, int], most_bytes: int) -> dict[str, int]:
     return taken
 
 
-def _load_fences(ledger: Ledger, day: date | None, apart: list[Retirement]) -> list[int]:
+def _load_fences(
+    state: State, ledger: Ledger, apart: list[Retirement]
+) -> defaultdict[date | None, set[int]]:
     """No fold may cross the beginning of a full load, or the ends of one that may be retired.
 
     An erasure among a load's stamps must outlive the load too.
     """
-    starts_us = [load.full_since_us or 0 for load in ledger.full_loads if load.day == day]
-    starts_us += [
-        e.since_us for e in ledger.open_loads.values() if e.load.full and e.load.day == day
-    ]
-    fences = [start_us - 1 for start_us in starts_us]
-    for stamp_us in ledger.writers_of(day).apart:
-        fences += [stamp_us - 1, stamp_us]
-    for each in (each for each in apart if each.day == day):
-        erased_us = (purge.time_us for purge in ledger.purges.values())
-        fences += [each.first_us - 1, each.last_us]
-        fences += [us for us in erased_us if each.first_us < us < each.last_us]
+    starts_us = [(load.day, load.full_since_us or 0) for load in ledger.full_loads]
+    starts_us += [(e.load.day, e.since_us) for e in ledger.open_loads.values() if e.load.full]
+    if state.replaying:
+        starts_us += [(load.day, since_us) for load, since_us in ledger.interrupted]
+    if state.replaying or ledger.summed_us is not None:
+        # A replay may yet correct any addition, or drop just the rows from before it.
+        starts_us += [(r.day, r.time_us) for r in ledger.receipts.values() if r.op == "add"]
+    fences = defaultdict[date | None, set[int]](set)
+    for day, start_us in starts_us:
+        fences[day].add(start_us - 1)
+    erased_us = sorted(purge.time_us for purge in ledger.purges.values())
+    for each in apart:
+        among = slice(bisect_right(erased_us, each.first_us), bisect_left(erased_us, each.last_us))
+        fences[each.day] |= {each.first_us - 1, each.last_us, *erased_us[among]}
     return fences

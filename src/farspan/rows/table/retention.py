@@ -1,7 +1,7 @@
 """Which stored versions a cut reads, given full loads, corrections and the window."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from datetime import date
 from typing import TypeVar
 
@@ -19,6 +19,16 @@ from farspan.specs import Cut
 
 Key = TypeVar("Key")
 Period = tuple[int, int]  # the stamps from the first to the last
+
+
+def by_day(
+    things: Iterable[Key], day_of: Callable[[Key], date | None]
+) -> defaultdict[date | None, list[Key]]:
+    """In one pass. A window has thousands of days, so a pass for each would hold the node."""
+    found = defaultdict[date | None, list[Key]](list)
+    for each in things:
+        found[day_of(each)].append(each)
+    return found
 
 
 def since_us(full_loads: Iterable[Receipt], day: date | None, cutoff_us: int) -> int:
@@ -63,16 +73,23 @@ def segments_of(
 
 
 def _without(segments: dict[Key, Segment], retired: list[Retirement]) -> dict[Key, Segment]:
-    for each in retired:
-        segments = {file: part for file, part in segments.items() if not each.has_all_of(part)}
-    return segments
+    if not (by_stamps := {(each.day, each.first_us, each.last_us): each for each in retired}):
+        return segments
+    return {
+        file: part
+        for file, part in segments.items()
+        if not ((each := by_stamps.get(vintage_of(part))) and each.has_all_of(part))
+    }
 
 
-def periods_in_use(state: State, ledger: Ledger, day: date | None) -> list[Period]:
-    """The stamps of a day that some readable cut takes in."""
+def periods_in_use(
+    state: State, ledger: Ledger, days: Iterable[date | None]
+) -> dict[date | None, list[Period]]:
+    """The stamps of each day that some readable cut takes in."""
     loads, fences = ledger.full_loads, state.fences(ledger.dataset.name)
-    pinned = [(since_us(loads, day, fence), fence) for fence in fences]
-    return [*pinned, (since_us(loads, day, ledger.horizon_us), FOREVER_US)]
+    cuts = [(starts_us(loads, fence), fence) for fence in fences]
+    cuts.append((starts_us(loads, ledger.horizon_us), FOREVER_US))
+    return {day: [(starts[day], last_us) for starts, last_us in cuts] for day in days}
 
 
 def unused(state: State, ledger: Ledger) -> list[str]:
@@ -80,7 +97,7 @@ def unused(state: State, ledger: Ledger) -> list[str]:
     if not (ledger.full_loads or ledger.retired or ledger.dataset.window_days):
         return []
     samples = ledger.by_vintage()
-    periods = {day: periods_in_use(state, ledger, day) for day in {day for day, _, _ in samples}}
+    periods = periods_in_use(state, ledger, {day for day, _, _ in samples})
     used = {
         vintage: part
         for vintage, part in _without(samples, unread(state, ledger)).items()
@@ -109,8 +126,9 @@ def unfinished(ledger: Ledger) -> list[Receipt]:
 def not_dropped(ledger: Ledger, receipts: Iterable[Receipt]) -> list[Receipt]:
     """Those of the batches that the window and finished full loads have left in the dataset."""
     starts: dict[date | None, int] = {}
+    unfinished = by_day(ledger.full_loads, lambda load: load.day)
     for load in ledger.receipts.values():
-        if load.full_since_us and load not in ledger.full_loads:
+        if load.full_since_us and load not in unfinished[load.day]:
             starts[load.day] = max(load.full_since_us, starts.get(load.day, 0))
     return [
         each
