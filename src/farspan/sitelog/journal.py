@@ -123,6 +123,11 @@ class Journal:
         self.base = base
         self._checkpoint_due = True
 
+    def replace_state(self, other: Checkpoint) -> None:
+        """Take another node's checkpoint of an entry that is committed here, and keep the rest."""
+        self.compact(other.index, other.tables, keep=other.index)
+        self.installs += 1
+
     @property
     def dirty(self) -> bool:
         due = self._checkpoint_due or self._commit_due

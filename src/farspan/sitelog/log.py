@@ -13,12 +13,12 @@ from farspan.concurrency import wait_at_most
 from farspan.config import NodeConfig
 from farspan.errors import NotFound, Unavailable
 from farspan.placement import Placement
-from farspan.sitelog import restoring
+from farspan.sitelog import restoring, upgrading
 from farspan.sitelog.api import Member, NodeInfo, Slowness
 from farspan.sitelog.core import FORCE_EXPIRY_S
 from farspan.sitelog.diagnosis import diagnose
 from farspan.sitelog.disk_watch import watch_disk
-from farspan.sitelog.machine import ATTEMPTS
+from farspan.sitelog.machine import ATTEMPTS, RELEASE
 from farspan.sitelog.messages import AddNode, Change, DrainNode, RemoveNode, SetCopies, SetZone
 from farspan.sitelog.quorum import QuorumReads
 from farspan.sitelog.replica import Replica
@@ -66,7 +66,7 @@ class SiteLog:
         self._data_dir = config.data_dir
         self.info = info
         self._supervisor = supervisor
-        self._replica = Replica(config, rpc, info.incarnation, now_us, supervisor)
+        self._replica = Replica(config, rpc, info.incarnation, now_us, supervisor, _release(info))
         self._requests = Requests(self._replica, rpc, now_us)
         self._quorum = QuorumReads(self._replica, rpc)
         own = partial(self.table, restorable=False)
@@ -80,6 +80,16 @@ class SiteLog:
             restoring.Step,
             restoring.Restoring(),
             partial(restoring.apply, self._replica.machine.tables),
+        )
+        releases = own(
+            RELEASE,
+            upgrading.Release,
+            upgrading.Begin | upgrading.Vote,
+            upgrading.Release(),
+            partial(upgrading.apply, self._replica.machine),
+        )
+        self._upgrading = upgrading.Upgrading(
+            self._replica, rpc, releases, self._joined, self._may_begin_release
         )
         self.confirmed: list[Callable[[], object]] = []
         """Each changes with what a service has confirmed, and a restore must not lose unnoticed."""
@@ -107,8 +117,7 @@ class SiteLog:
 
     def dump(self) -> dict[str, bytes]:
         """The tables that a backup has, as a checkpoint would store them."""
-        tables = self._replica.machine.tables.items()
-        return {name: table.dump() for name, table in tables if table.restorable}
+        return self._replica.machine.dump(restorable=True)
 
     def parse(self, table: str, dumped: bytes | None) -> Any:
         """A separate state of a table. Raises `Unreadable` for a later release's."""
@@ -126,8 +135,9 @@ class SiteLog:
 
     async def _propose(self, table: str, command: bytes, timeout_s: float) -> Outcome:
         """The other nodes might not understand what a node of another release would log."""
-        if (self.differs or self.is_ahead) and table != self._nodes.name:
-            raise Unavailable(self.trouble())
+        is_early = self.differs or self.is_ahead or not self._upgrading.has_begun
+        if is_early and table not in (self._nodes.name, RELEASE):
+            raise Unavailable(self.trouble() or f"node {self._node} is catching up")
         return await self._requests.propose(table, command, timeout_s)
 
     async def log_attempt(self) -> None:
@@ -149,6 +159,7 @@ class SiteLog:
         await self._replica.start()
         work = [self._supervisor.run("sitelog.join", self._join, essential=True)]
         work += [self._supervisor.run("sitelog.watch_disk", self._watch_disk)]
+        work += [self._supervisor.run("sitelog.upgrade", self._upgrading.run, essential=True)]
         work += [self._perform(name, duty) for name, duty in self._duties]
         self._tasks = [asyncio.create_task(each) for each in work]
 
@@ -160,8 +171,25 @@ class SiteLog:
 
     @property
     def caught_up(self) -> bool:
-        """False from the start until this node has applied all that was committed before it."""
-        return self._replica.caught_up and not self._replica.unreadable
+        """False from the start until this node has applied all that was committed before it.
+
+        At the start of a release, it must also have found that its tables are the site's.
+        """
+        replica = self._replica
+        if not replica.caught_up or replica.unreadable or replica.machine.unverified is not None:
+            return False
+        return self._upgrading.has_begun or self.differs or self.is_ahead
+
+    def _joined(self) -> list[str]:
+        return [node for node in self.members() if self.has_joined(node)]
+
+    def _may_begin_release(self) -> bool:
+        """A keeper does so, once the site can go on without the nodes of earlier releases."""
+        roster, own = self._replica.core.journal.roster, _release(self.info)
+        if not self._replica.caught_up or self._node not in roster.keepers or self.differs:
+            return False
+        infos = filter(None, map(self._nodes.state.get, roster.keepers))
+        return sum(_release(info) >= own for info in infos) >= roster.quorum
 
     @property
     def leader(self) -> str | None:
@@ -337,7 +365,7 @@ class SiteLog:
             return "most keepers run an earlier release; run `farspan site restart`"
         if self.info.disk_hangs:
             return f"node {self._node} has a disk that hangs; mend or replace it"
-        return diagnose(self._replica.core, self._replica.disk_error)
+        return diagnose(self._replica.core, self._replica.disk_error) or self._upgrading.trouble()
 
     async def add_node(self, node: str, address: str) -> None:
         """Admit a node, or change a member's address."""
@@ -379,7 +407,7 @@ class SiteLog:
             self._replica.core.unfit = self.differs or self.left_for_its_disk
             self._replica.core.slow = self._has_faster_keeper()
             if self._nodes.state.get(self._node) == self.info:
-                if not self.caught_up:
+                if not self._replica.caught_up:
                     self._replica.caught_up = True
                     self._replica.changed.fire()
                 if not self._unlogged_setting():
@@ -393,7 +421,7 @@ class SiteLog:
                 member = self.members().get(self._node)
                 if member and member.address != self._address:
                     await self.add_node(self._node, self._address)
-                if self._zone and not self.caught_up:  # it takes no copy before its zone is known
+                if self._zone and not self._replica.caught_up:  # before it takes any copy
                     await self._log_setting()
                 await self._nodes.propose((self._node, self.info))
 

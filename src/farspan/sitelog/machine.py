@@ -14,6 +14,7 @@ COMPACT_RECORDS = 4096
 COMPACT_BYTES = 32 * 2**20
 CHECKPOINT_BYTES_A_RECORD = 1024  # so that a large load costs no more for each batch than a small
 ATTEMPTS = "attempts"  # the table that must admit an entry's attempt before its command runs
+RELEASE = "release"  # see `upgrading`
 ATTEMPTED = "attempted"
 """Stands for the table of a command that is wrapped with its attempt at a client's request.
 
@@ -29,7 +30,10 @@ def opened(record: Record) -> tuple[str, bytes, bytes]:
 
 
 class Machine:
-    def __init__(self, compact_records: int = COMPACT_RECORDS) -> None:
+    def __init__(self, compact_records: int = COMPACT_RECORDS, release: int = 0) -> None:
+        self.release = release
+        self.unverified: dict[str, bytes] | None = None
+        """The tables as they were when a release began, until they are known to be the site's."""
         self._compact_records = compact_records
         self.applied = 0
         self.applied_time_us = 0
@@ -55,8 +59,7 @@ class Machine:
         if self.installs != journal.installs:
             for name in journal.checkpoint.tables:
                 self.table(name)
-            for name, table in self.tables.items():
-                table.restore(journal.checkpoint.tables.get(name))
+            self._restore(journal.checkpoint.tables)
             self.applied, self.installs = journal.checkpoint.index, journal.installs
         while self.applied < journal.commit:
             record, outcome = journal[self.applied + 1], Outcome()
@@ -68,12 +71,37 @@ class Machine:
                 if self.restoring.attempt and self.table(name).restorable:
                     outcome = Outcome(error=("Unavailable", self.restoring.refusal))
                 if not outcome.error:
-                    outcome = self.table(name).run(command, entry)
+                    outcome = self.table(name).run(command, entry, self._is_strict())
             self.applied += 1
             self.applied_time_us = record.time_us
             self._applied_bytes += len(record.command)
             self._compact_if_due(journal)
             yield self.applied, outcome
+
+    def _restore(self, dumps: dict[str, bytes]) -> None:
+        self.unverified = None
+        if logged := self.tables.get(RELEASE):
+            logged.restore(dumps.get(RELEASE))
+            if logged.state.number > self.release:
+                raise Unreadable("the checkpoint of a later release")
+        for name, table in self.tables.items():
+            table.restore(dumps.get(name), self._is_strict())
+
+    def _is_strict(self) -> bool:
+        """Only an earlier release's entries may have fields that this one no longer has."""
+        logged = self.tables.get(RELEASE)
+        return bool(logged and logged.state.number == self.release)
+
+    def dump(self, restorable: bool = False) -> dict[str, bytes]:
+        """All tables, or only those that a backup has."""
+        tables = self.tables.items()
+        return {name: table.dump() for name, table in tables if table.restorable >= restorable}
+
+    def verified(self, journal: Journal) -> None:
+        """From here on, its checkpoint is fit for other nodes."""
+        if self.installs == journal.installs:
+            journal.compact(self.applied, self.dump(), keep=self._compact_records // 8)
+            self.unverified, self._applied_bytes = None, 0
 
     def unapplied(self, journal: Journal, name: str) -> list[bytes]:
         """A table's commands that this node's log holds and it has yet to apply."""
@@ -87,11 +115,12 @@ class Machine:
         return self.tables[name]
 
     def _compact_if_due(self, journal: Journal) -> None:
+        if self.unverified is not None:
+            return
         records = self.applied - journal.checkpoint.index
         size_bytes = sum(map(len, journal.checkpoint.tables.values()))
         enough = max(self._compact_records, size_bytes // CHECKPOINT_BYTES_A_RECORD)
         if records >= enough or self._applied_bytes >= COMPACT_BYTES:
-            tables = {name: table.dump() for name, table in self.tables.items()}
             # The last few stay, for nodes that are only a little behind.
-            journal.compact(self.applied, tables, keep=min(records, enough) // 8)
+            journal.compact(self.applied, self.dump(), keep=min(records, enough) // 8)
             self._applied_bytes = 0

@@ -41,13 +41,14 @@ class Replica:
         incarnation: int,
         now_us: Callable[[], int],
         supervisor: Supervisor,
+        release: int = 0,
     ) -> None:
         self._config = config
         self._rpc = rpc
         self._supervisor = supervisor
         self._empty = origin(first_roster(config.nodes, config.zones, config.copies))
         self.core = Core(config.node, incarnation, Journal(self._empty), Random(), now_us)
-        self.machine = Machine()
+        self.machine = Machine(release=release)
         self.changed = Wakeup()  # applied state, leader, roster or liveness
         self.stepped = Wakeup()
         self.on_outcome: Callable[[int, Outcome], None] = lambda index, outcome: None

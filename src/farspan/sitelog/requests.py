@@ -155,6 +155,9 @@ class Requests:
         core = self._replica.core
         if core.journal.last - core.journal.commit >= MAX_UNCOMMITTED:
             raise Unavailable(f"{MAX_UNCOMMITTED} entries are waiting for the keepers' disks")
+        machine = self._replica.machine
+        if machine.unverified is not None and machine.table(table).restorable:
+            raise Unavailable(f"node {core.node} has yet to compare its tables with the site's")
         await self._replica.stepped.until(lambda: not core.handing_over)
         if attempt:
             table, command = ATTEMPTED, encode((table, command, *attempt))

@@ -88,15 +88,15 @@ class Table(Generic[State, Command]):
                 f"a command to table {self.name} has {len(payload)} bytes; "
                 f"the site log takes at most {MAX_COMMAND_BYTES}"
             )
-        self._commands.decode(payload)  # an ill-typed command fails here, not on every node
+        payload = packed(self._commands.decode(payload))  # an ill-typed one fails only here
         outcome = await self._submit(self.name, payload, timeout_s)
         if outcome.error:
             raise error_named(*outcome.error)
         return msgspec.msgpack.decode(outcome.result, type=result_type or type(None))
 
-    def run(self, payload: bytes, entry: Entry) -> Outcome:
-        """Apply one committed command."""
-        command = self._decode(self._commands, payload, f"entry {entry.index}")
+    def run(self, payload: bytes, entry: Entry, strict: bool = False) -> Outcome:
+        """Apply one committed command. If `strict`, it must have no field that is unknown here."""
+        command = self._decode(self._commands, payload, f"entry {entry.index}", strict)
         try:
             result = self._apply(self.state, command, entry)
             return Outcome(msgspec.msgpack.encode(result))
@@ -116,20 +116,37 @@ class Table(Generic[State, Command]):
     def dump(self) -> bytes:
         return msgspec.msgpack.encode(self.state)
 
-    def restore(self, dumped: bytes | None) -> None:
-        self.state = self.parse(dumped)
+    def restore(self, dumped: bytes | None, strict: bool = False) -> None:
+        self.state = self.parse(dumped, strict)
 
-    def parse(self, dumped: bytes | None) -> State:
+    def parse(self, dumped: bytes | None, strict: bool = False) -> State:
         if dumped is None:
             return copy.deepcopy(self._initial)
-        state: State = self._decode(self._states, dumped, "the checkpoint")
+        state: State = self._decode(self._states, dumped, "the checkpoint", strict)
         return state
 
-    def _decode(self, decoder: msgspec.msgpack.Decoder[Any], payload: bytes, what: str) -> Any:
+    def _decode(
+        self, decoder: msgspec.msgpack.Decoder[Any], payload: bytes, what: str, strict: bool = False
+    ) -> Any:
+        """A node of any release must be able to join, so the tables about nodes are not strict."""
         try:
-            return decoder.decode(payload)
+            value = decoder.decode(payload)
         except msgspec.DecodeError as error:
             raise Unreadable(f"{what} of table {self.name} ({error})") from None
+        again = packed(value) if strict and self.restorable else payload
+        if again != payload and (field := _dropped(*map(msgspec.msgpack.decode, (payload, again)))):
+            raise Unreadable(f"{what} of table {self.name} (unknown field {field})")
+        return value
+
+
+def _dropped(sent: Any, read: Any) -> str:
+    """A field that decoding has left out, if there is any."""
+    if isinstance(sent, list) and isinstance(read, list):
+        sent, read = dict(enumerate(sent)), dict(enumerate(read))
+    if not (isinstance(sent, dict) and isinstance(read, dict)):
+        return ""
+    found = (_dropped(each, read[key]) if key in read else repr(key) for key, each in sent.items())
+    return next(filter(None, found), "")
 
 
 def keep_first(kept: list[bytes], offered: bytes, _: Entry) -> None:
