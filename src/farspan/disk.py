@@ -18,6 +18,7 @@ from farspan.failpoints import failpoint, level
 
 TEMP_SUFFIX = ".tmp"
 LEAST_RESERVE_BYTES = 2 * 2**20
+LINKED_FOLDERS = "scratch", "tiles"  # of a data folder, which may lead to a second disk
 
 _making_folders = threading.RLock()
 _released: set[Path] = set()  # folders whose reserve was given up, so that `disk.full` spares them
@@ -40,6 +41,17 @@ def writing_to(path: Path) -> Iterator[None]:
         raise Unavailable(f"cannot write {path}: {error.strerror or error}") from error
     finally:
         _written.append((path, time.monotonic() - _writing.pop(token)[1]))
+
+
+def missing_second_disk(data_dir: Path) -> str | None:
+    """Why a node cannot see the files there, if it has one."""
+    for link in (data_dir / name for name in LINKED_FOLDERS):
+        if link.is_symlink() and not os.path.isdir(link):
+            return (
+                f"{link} leads to {link.readlink()}, which is missing; mount that disk, or if it "
+                "is gone for good, remove the link"
+            )
+    return None
 
 
 def longest_write_s(folder: Path) -> float:

@@ -15,13 +15,14 @@ class Checkup(Struct, frozen=True, kw_only=True):
     running_share: float  # of its timers, those that it got to in time
     idle: bool  # its threads did next to nothing, so its open tasks wait for others
     write_s: float = 0.0  # what its last writes took, as a rule
+    missing_disk: str | None = None  # why it confirms no erasure, and spills no job
 
     @property
     def disk_trouble(self) -> str | None:
         """As it reads after the node's name."""
         if self.write_wait_s:
             return f"has waited {self.write_wait_s:.0f} s for a write to its disk"
-        return self.write_error
+        return self.write_error or (self.missing_disk and f"lacks a disk: {self.missing_disk}")
 
 
 def parted(checkups: dict[str, Checkup]) -> Iterator[tuple[str, str]]:

@@ -3,7 +3,7 @@
 import asyncio
 import time
 
-from farspan.disk import usual_write_s, write_atomically
+from farspan.disk import missing_second_disk, usual_write_s, write_atomically
 from farspan.errors import FarspanError, Unavailable
 from farspan.jobs.checkup import Checkup
 from farspan.rows.storage.reserve import Reserves
@@ -54,6 +54,8 @@ class Examiner:
         share = await _running_share()
         idle = _threads_cpu_s() - before_s < IDLE_SHARE * WATCH_S
         (write_error, write_wait_s), reached = await tries
+        folder = host.config.data_dir  # one whose disk hangs would not answer
+        missing_disk = None if write_wait_s else await host.io(missing_second_disk, folder)
         return Checkup(
             write_error=write_error,
             write_wait_s=write_wait_s,
@@ -62,6 +64,7 @@ class Examiner:
             running_share=share,
             idle=idle,
             write_s=usual_write_s(host.config.data_dir),
+            missing_disk=missing_disk,
         )
 
     async def _try_disk(self) -> tuple[str | None, float]:

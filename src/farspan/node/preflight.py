@@ -17,7 +17,7 @@ from typing import Literal
 from msgspec import Struct
 
 from farspan.config import NodeConfig, machine_memory_bytes, split_address, usable_cores
-from farspan.disk import write_durably
+from farspan.disk import missing_second_disk, write_durably
 from farspan.errors import FarspanError, Unavailable
 from farspan.node.folder import check_label
 from farspan.node.status_problems import CERTIFICATE_NOTICE_DAYS, DAY_S, LOW_DISK_BYTES
@@ -103,6 +103,8 @@ def _authorities(identity: Identity) -> Finding:
 
 def _disk(config: NodeConfig) -> Finding:
     check_label(config)
+    if cause := missing_second_disk(config.data_dir):
+        return "failed", cause
     probe = config.data_dir / "preflight"
     started_s = time.monotonic()
     write_durably(probe, bytes(4096))

@@ -25,7 +25,8 @@ from farspan.algorithm.lasting import Raw
 from farspan.algorithm.layout import shard_count
 from farspan.concurrency import together, together_within
 from farspan.dataflow.site import Arrays, Stored, bytes_of, whole
-from farspan.errors import FarspanError
+from farspan.disk import LINKED_FOLDERS, missing_second_disk
+from farspan.errors import FarspanError, Unavailable
 from farspan.failpoints import level
 from farspan.heap import release_freed_memory
 from farspan.kernels import products
@@ -42,6 +43,7 @@ from farspan.sitelog.host import Host
 from farspan.specs import Cut
 
 _TICK_S = 1.0
+_LOOK_S = 30.0  # for files of earlier processes
 _SPARE_DISK_SHARE, _AMPLE_DISK_BYTES = 0.1, 2**33
 _AHEAD_US = 2 * 3600 * 10**6  # a day is shed this long before it expires, as that reads its files
 _SHED_AT_ONCE = 2  # shards; no job's share of the memory covers them
@@ -147,6 +149,7 @@ class TileCache:
         scratch.make_room = self._make_room
         rows.store.caches.append(self._confirm)
         host.keep_running("runtime.tend_tiles", self._tend)
+        host.keep_running("runtime.remove_other_tiles", self._keep_removing_others)
 
     def chore(self) -> str | None:
         """What must still happen before the node is ready."""
@@ -303,7 +306,8 @@ class TileCache:
         log = self._host.log
         await log.until(lambda: log.caught_up)
         if self._unchecked:
-            await self._confirm()
+            await self._shed()
+            await self._host.io(self.scratch.release)
             self._unchecked = False
         while True:
             if not await self._prepare():
@@ -360,6 +364,21 @@ class TileCache:
         """Before the node confirms an erasure. A running job may have left spare files."""
         await self._shed()
         await self._host.io(self.scratch.release)
+        await self._host.io(self._remove_others)
+
+    def _remove_others(self) -> None:
+        """Raises while a disk is missing, since that may have any rows."""
+        if cause := missing_second_disk(self._host.config.data_dir):
+            raise Unavailable(cause)
+        for name in LINKED_FOLDERS:
+            self.scratch.files.remove_others(self._host.config.data_dir / name)
+
+    async def _keep_removing_others(self) -> None:
+        """A disk may also be mounted over an empty folder, which nothing tells from that disk."""
+        while True:
+            await asyncio.sleep(_LOOK_S)
+            with suppress(Unavailable):
+                await self._host.io(self._remove_others)
 
     async def _shed(self) -> None:
         """Take erased and expiring rows out of all tiles. If that fails, give the tiles up."""

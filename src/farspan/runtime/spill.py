@@ -42,6 +42,8 @@ class File:
         self.descriptor = descriptor
         self.path = path
         self.size_bytes = 0  # of its arrays
+        if path:
+            spill.named.add(self)
         self.give_up = weakref.finalize(self, spill.unused.append, descriptor)
         with suppress(OSError):  # some file systems, such as an older tmpfs, have only the cache
             fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
@@ -138,6 +140,7 @@ class Spill:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         self.unused = deque[int]()  # descriptors; closing one may block, so it waits for a writer
+        self.named = weakref.WeakSet[File]()  # all that have had a name
         self.written_bytes = self.read_bytes = 0  # so far
         self._buffer_bytes = 0
         self._freed = deque[int]()  # buffers' sizes; they come at any time, so without the lock
@@ -156,8 +159,9 @@ class Spill:
         self._close_unused()
         self.folder.mkdir(parents=True, exist_ok=True)
         if named:
-            descriptor, path = tempfile.mkstemp(dir=self.folder)
-            return File(self, descriptor, Path(path))
+            with self._naming:
+                descriptor, path = tempfile.mkstemp(dir=self.folder)
+                return File(self, descriptor, Path(path))
         with tempfile.TemporaryFile(dir=self.folder) as file:
             return File(self, os.dup(file.fileno()), None)
 
@@ -219,6 +223,19 @@ class Spill:
         if self._dropped:
             gc.collect()  # an interrupted task's arrays are in a cycle with its traceback
             self._close_unused()
+
+    def remove_others(self, folder: Path) -> None:
+        """Those that this process has not made or taken up, as on a disk that was mounted late."""
+        with self._naming:
+            own = {file.path for file in self.named}
+            try:
+                others = [path for path in folder.glob("*") if path not in own and path.is_file()]
+                for path in others:
+                    path.unlink(missing_ok=True)
+                if others:
+                    sync_path(folder)
+            except OSError as error:
+                raise Unavailable(f"cannot clear {folder}: {error.strerror}") from error
 
     def _close_unused(self) -> None:
         self._remove_dropped()
