@@ -13,8 +13,9 @@ ends. Those of the first site also save their items of each version as it appear
 stop their nodes and check all versions in one go, and the first of them logs the findings.
 
 The first site's last machine destroys its node and that node's disk in night --destroyed. The one
-before it kills its node in night --killed. If another machine is lost, the check cannot begin. Then
-end the script on the others, and start it there again with `--without HOST:PORT --check-at 0`.
+before it kills its node in night --killed, and the one that leads in night --leader-killed. If
+another machine is lost, the check cannot begin. Then end the script on the others, and start it
+there again with `--without HOST:PORT --check-at 0`.
 
 In the check, every machine sends to all others at once. With over 100 of them, first give TCP more
 memory, or a connection may stall: journal/whole-share.md has the settings.
@@ -37,6 +38,7 @@ from pathlib import Path
 
 from farspan.client.connection import Connection
 from farspan.client.jobs import JobsClient
+from farspan.client.operator import OperatorClient
 from farspan.client.rows import RowsClient
 from farspan.config import split_address
 from farspan.errors import FarspanError
@@ -175,8 +177,12 @@ class Machine(Run):
         connection = Connection(self.profile(self._site))
         connection.addresses = [options.address]
         self._rows, self._jobs = RowsClient(connection), JobsClient(connection)
-        victims = {addresses[-2]: options.killed, addresses[-1]: options.destroyed}
-        self._fault = victims.get(options.address) if self._site == self.first else None
+        self._operator = OperatorClient(connection)
+        self._faults = [  # each with its night, and whether this machine is the one to fail
+            (options.killed, lambda: options.address == addresses[-2], False),
+            (options.leader_killed, self._leads, False),
+            (options.destroyed, lambda: options.address == addresses[-1], True),
+        ] * (self._site == self.first)
         lost = [*options.without, *addresses[-1:] * bool(options.destroyed)]
         self._judges = [address for address in self.sites[self.first] if address not in lost]
         self._stopping = threading.Event()
@@ -186,8 +192,9 @@ class Machine(Run):
         self._keeper.start()
         try:
             self._load()
-            if self._fault:
-                threading.Thread(target=self._fail, daemon=True).start()
+            for fault in self._faults:
+                if fault[0] is not None:
+                    threading.Thread(target=self._fail, args=fault, daemon=True).start()
             if self.options.address in self._judges:
                 self._check()
         finally:
@@ -224,14 +231,22 @@ class Machine(Run):
             part = *part, "--rest"
             wait_until(is_done, HELP_AFTER_S)
 
-    def _fail(self):
+    def _leads(self):
+        members = answer(self._operator.members) or ()
+        return any(each.leader and each.address == self.options.address for each in members)
+
+    def _fail(self, night, is_victim, destroys):
+        """The victim is chosen before the wait, so that no next leader takes itself for it."""
+
         def is_in_a_round():
-            progress = self._jobs.status(job_of(self._fault)).progress
+            progress = self._jobs.status(job_of(night)).progress
             return progress and progress.phase == "round"
 
         wait_until(is_in_a_round)
+        if not is_victim():
+            return
         time.sleep(self.options.fault_after_s)
-        if destroys := self.options.address == self.sites[self._site][-1]:
+        if destroys:
             self._stopping.set()
         self._signal_node(signal.SIGKILL)
         self.note(f"{'destroyed' if destroys else 'killed'} the node")
@@ -260,8 +275,9 @@ class Machine(Run):
             judged = (others.sum(taken) == len(peers)).nonzero()[0].tolist()
         self._stopping.set()
         self._signal_node(signal.SIGKILL)
-        if judged:
-            self.step("judge", self._site, *part, "--judged", *judged, "--peers", *peers)
+        for first in range(0, len(judged), step := self.options.judged_at_once):
+            some = judged[first : first + step]
+            self.step("judge", self._site, *part, "--judged", *some, "--peers", *peers)
 
 
 def main():
@@ -271,6 +287,7 @@ def main():
     parser.add_argument("out", type=Path)
     parser.add_argument("--check-at", type=float, required=True, help="in seconds since 1970")
     parser.add_argument("--killed", type=int, help="the night")
+    parser.add_argument("--leader-killed", type=int, help="the night")
     parser.add_argument("--destroyed", type=int, help="the night")
     parser.add_argument("--fault-after-s", type=float, default=30, help="of its first round")
     parser.add_argument("--address", metavar="HOST:PORT", help="of this machine's node")
@@ -278,6 +295,7 @@ def main():
     parser.add_argument("--records", type=Path, default=Path("records"), help="of the meters")
     parser.add_argument("--claims", type=Path, default=Path("claims"), help="for saved versions")
     parser.add_argument("--check-ports", type=int, default=1000, help="above the nodes' ports")
+    parser.add_argument("--judged-at-once", type=int, default=4, help="2 for 40M rows in 16 GiB")
     parser.add_argument("--without", nargs="+", default=[], help="lost machines' addresses")
     own, shape = (sys.argv[1 : (at := sys.argv.index("--"))], sys.argv[at + 1 :])
     options = parser.parse_args(own, argparse.Namespace(shape=shape))

@@ -13,7 +13,10 @@ from farspan.sitelog.api import Hardware
 from farspan.steady import name_for_this_boot
 
 VERSION = 31  # raise it with any change to kernels, codec or solver that changes a job's bits
-SOURCES = ("arrays", "weighting", "keystream", "kernels", "codec", "dataflow", "sums", "algorithm")
+SOURCES = (
+    *("arrays", "weighting", "rescaling", "keystream"),
+    *("kernels", "codec", "dataflow", "sums", "algorithm"),
+)
 # No short calculation reaches all that these compile or compress, so their releases must match.
 LIBRARIES = ("numba", "llvmlite", "zstandard")
 PROBE_SHAPE = (1031, 131)  # odd sizes reach the kernels' edge cases too
