@@ -29,4 +29,4 @@ Two open sites and a job of 100 rounds, on a busy machine, once each. The three 
 | 3 s | not finished after 170 s | 55 s | 2 s | 1.4 MB |
 | 1 s | not run | 110 s | 3 s | 2.0 MB |
 
-A message is sent again whole after a reset. So a link whose connections never last as long as one message takes still delivers nothing.
+A message was then still sent again whole after a reset. [It now goes on where it broke off.](bug-messages-longer-than-a-connection.md)

@@ -10,7 +10,9 @@ import uvloop
 from farspan import failpoints
 from farspan.border import dial, link, relay_dial
 from farspan.border.api import Purpose
+from farspan.border.frames import BODY_BYTES, BULK, Assembler
 from farspan.border.handshake import HANDSHAKE_BYTES
+from farspan.border.requester import Begun
 from farspan.config import Limits
 from farspan.errors import Unavailable
 from farspan.failpoints import Faults
@@ -161,6 +163,38 @@ def test_messages_cross_the_simulators_flapping_link_whole_and_metered(tmp_path)
                 seen.update(each.number for each in own._working())
             w.links.restore([("a", "b"), ("b", "a")])
             assert await w.quiet() <= await w.metered()
+
+    uvloop.run(scenario())
+
+
+def test_a_message_crosses_though_no_connection_lasts_as_long_as_it_takes(tmp_path, monkeypatch):
+    """Each connection breaks after three frames of the ten."""
+    add, size = Assembler.add, 10 * BODY_BYTES - 100
+
+    def breaking(assembler, flags, *frame):
+        if flags & BULK and len(assembler.unfinished()[1]) == 3:
+            raise Unavailable("the connection was reset")
+        return add(assembler, flags, *frame)
+
+    monkeypatch.setattr(Assembler, "add", breaking)
+
+    async def scenario():
+        async with world(tmp_path) as w:
+            a, b = await w.exchange("a"), await w.exchange("b")
+            await publish(b, which := names("b", 2), size, "a")
+            await collect(a, which, size)
+            assert not a.begun and await w.quiet() <= await w.metered()
+
+    uvloop.run(scenario())
+
+
+def test_the_beginning_of_another_message_is_not_completed(tmp_path):
+    async def scenario():
+        async with world(tmp_path) as w:
+            a, b = await w.exchange("a"), await w.exchange("b")
+            await publish(b, which := names("b", 1), 200_000, "a")
+            a.begun["b"] = Begun(which[0], [bytes(BODY_BYTES)])
+            await collect(a, which, 200_000)
 
     uvloop.run(scenario())
 

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from time import monotonic
 from typing import Any, Generic
 
@@ -12,9 +12,16 @@ from farspan.border.streams import Streams
 from farspan.errors import Forbidden
 
 QUEUED_BYTES = 2**20  # past this, `room` waits
-JOIN_IN_THREAD_FRAMES = 16
+JOIN_IN_THREAD_BYTES = 2**20
 
 Refund = Callable[[int], None]
+
+
+async def joined(chunks: Sequence[bytes | memoryview]) -> bytes:
+    if sum(map(len, chunks)) < JOIN_IN_THREAD_BYTES:
+        return b"".join(chunks)
+    # `join` releases the GIL only for pieces of type bytes.
+    return await asyncio.to_thread(lambda: b"".join([bytes(c) for c in chunks]))
 
 
 class Channel(Generic[Head]):
@@ -34,6 +41,7 @@ class Channel(Generic[Head]):
         self.heard_at = monotonic()
         self.on_frame: Callable[[], None] = lambda: None
         self._assembler = Assembler[Head](heads)
+        self.unfinished = self._assembler.unfinished
         self._check_peer = check_peer
         self._rate = rate or Rate()
         self._burst_at: float | None = None  # since when frames have come back to back
@@ -49,7 +57,7 @@ class Channel(Generic[Head]):
     def send(
         self,
         packet: Packet,
-        payload: bytes = b"",
+        payload: bytes | memoryview = b"",
         *,
         in_turn: bool = False,
         refund: Refund | None = None,
@@ -101,10 +109,7 @@ class Channel(Generic[Head]):
             self.on_frame()
             whole = self._assembler.add(flags, head_bytes, body)
         head, chunks = whole
-        if len(chunks) < JOIN_IN_THREAD_FRAMES:
-            return head, b"".join(chunks)
-        # `join` releases the GIL only for pieces of type bytes.
-        return head, await asyncio.to_thread(lambda: b"".join([bytes(c) for c in chunks]))
+        return head, await joined(chunks)
 
     def close(self) -> None:
         """Drop the connection without a goodbye, which would be bytes that nobody paid for."""

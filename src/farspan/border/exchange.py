@@ -10,6 +10,7 @@ from farspan.border.index import MessageIndex
 from farspan.border.link import Link
 from farspan.border.messages import CROSSING_KINDS, MessageName, check_size
 from farspan.border.meter import Meter
+from farspan.border.requester import Begun
 from farspan.border.store import Message, Store, hashed
 from farspan.concurrency import Tasks
 from farspan.errors import BadInput, FarspanError, Refused, Unavailable
@@ -45,6 +46,7 @@ class Exchange:
         assert meter.job is not None
         self.job = meter.job
         self.meter = meter
+        self.begun: dict[str, Begun] = {}
         self._host = host
         self._site = host.config.site
         self._links = links
@@ -198,6 +200,7 @@ class Exchange:
         self._closed = True
         self._tasks.cancel()
         self._offers.clear()
+        self.begun.clear()
         self._damaged.set()
         for link in self._links.values():
             link.forget(self)

@@ -58,6 +58,14 @@ class Want(Packet, frozen=True, tag=0):
     runs: list[Run]
 
 
+class Have(Packet, frozen=True, tag=8):
+    """A broken connection has brought the first bytes of the message that this ticket will want."""
+
+    ticket: Count
+    size_bytes: Count
+    digest: Annotated[bytes, Meta(max_length=32)]
+
+
 class Forget(Packet, frozen=True, tag=1):
     """The job is over, and so are its wants."""
 
@@ -81,6 +89,10 @@ class Data(Packet, frozen=True, tag=4):
     ready: Stamp  # when the message was both offered and wanted
 
 
+class Rest(Data, frozen=True, tag=9):
+    """The message without the bytes that the asking end said it has."""
+
+
 class Answer(Packet, frozen=True, tag=5):
     """With `failed`, the payload is a `Failure`."""
 
@@ -98,8 +110,8 @@ class Dropped(Packet, frozen=True, tag=7):
     numbers: list[Count]
 
 
-Request = Want | Forget | Call | Ping | Dropped
-Reply = Data | Answer | Pong
+Request = Want | Have | Forget | Call | Ping | Dropped
+Reply = Data | Rest | Answer | Pong
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -121,7 +133,7 @@ class Frame(NamedTuple):
         return _wire_bytes(len(self.head) + len(self.payload))
 
 
-def split(packet: Packet, payload: bytes = b"") -> Iterator[Frame]:
+def split(packet: Packet, payload: bytes | memoryview = b"") -> Iterator[Frame]:
     head, view = _encode(packet), memoryview(payload)
     lane = BULK if len(head) + len(view) > BODY_BYTES else 0
     while head or view:
@@ -168,6 +180,9 @@ class Assembler(Generic[Head]):
         self._head: Head | None = None
         self._chunks: list[memoryview] = []
         self._size = 0
+
+    def unfinished(self) -> tuple[Head | None, list[memoryview]]:
+        return self._head, self._chunks
 
     def add(self, flags: int, head_bytes: int, body: bytes) -> tuple[Head, list[memoryview]] | None:
         """Take one frame, and return the packet that it completes, with its payload in pieces."""

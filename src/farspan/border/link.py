@@ -11,6 +11,7 @@ import logging
 import math
 import statistics
 from collections.abc import Callable, Mapping
+from functools import partial
 from time import monotonic
 from typing import cast
 
@@ -196,10 +197,13 @@ class Link:
         self._dealer.note_size(name, size_bytes)
         self._demand.moved_at = monotonic()
         if way := self._demand.wanted.get(receiver, {}).pop(name, None):
-            if way.sender.via:
-                self._relays.end_outage(way.sender.via)
-            else:
-                self._dialler.end_outage()
+            self._end_outage(way.sender.via)
+
+    def _end_outage(self, via: str | None) -> None:
+        if via:
+            self._relays.end_outage(via)
+        else:
+            self._dialler.end_outage()
 
     def forget(self, receiver: Receiver) -> None:
         if self._demand.wanted.pop(receiver, None):
@@ -262,8 +266,9 @@ class Link:
             self.rate.restart()
         elif not self._relayed():
             self._gather_until = monotonic() + GATHER_S
+        rate, on_progress = Rate() if via else self.rate, partial(self._end_outage, via)
         self._connections[via] = Requester(
-            self._host, found, Rate() if via else self.rate, self.wake, self._outage
+            self._host, found, rate, self.wake, on_progress, self._outage
         )
         self._gateway = found.node
         self._drop_unwanted()

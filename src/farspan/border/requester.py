@@ -11,7 +11,7 @@ from time import monotonic
 from typing import NamedTuple, Protocol
 
 from farspan.border.api import Delivery, Outage, Purpose
-from farspan.border.channel import Channel
+from farspan.border.channel import Channel, joined
 from farspan.border.frames import (
     MAX_NAMES_PER_WANT,
     Answer,
@@ -19,10 +19,12 @@ from farspan.border.frames import (
     Data,
     Dropped,
     Forget,
+    Have,
     Packet,
     Ping,
     Pong,
     Reply,
+    Rest,
     Run,
     Want,
     age_s,
@@ -50,11 +52,19 @@ CLOCK_SAMPLES = 8
 logger = logging.getLogger(__name__)
 
 
+class Begun(NamedTuple):
+    """What broken connections have brought of a message."""
+
+    name: MessageName
+    chunks: list[bytes | memoryview]
+
+
 class Receiver(Protocol):
     """A job that wants messages."""
 
     job: str
     meter: Meter
+    begun: dict[str, Begun]  # by author; a connection has one unfinished message at most
 
     async def accept(self, name: MessageName, message: Message, delivery: Delivery) -> None: ...
 
@@ -71,7 +81,10 @@ class _OpenCall(NamedTuple):
 
 
 class Requester:
-    """`on_change` is called when the connection ends, or shows life while a ping is open."""
+    """`on_change` is called when the connection ends, or shows life while a ping is open.
+
+    `on_progress` is called if it ends with a part of a message, which the next one will complete.
+    """
 
     def __init__(
         self,
@@ -79,6 +92,7 @@ class Requester:
         found: Connected,
         rate: Rate,
         on_change: Callable[[], None],
+        on_progress: Callable[[], None],
         outage: Callable[[], Outage],
     ) -> None:
         self.node = found.node
@@ -95,12 +109,14 @@ class Requester:
         self._guessed_trip_s = found.round_trip_s
         self._certificate = found.certificate
         self._on_change = on_change
+        self._on_progress = on_progress
         self._outage = outage
         self._tasks = Tasks(on_failure=self.close)
         self._next_ticket = 0
         self._calls: dict[int, _OpenCall] = {}
         self._wants: dict[int, tuple[Receiver, MessageName]] = {}
         self._unasked: dict[Receiver, deque[MessageName]] = {}
+        self._had: dict[int, bytes] = {}  # by ticket, what a `Have` has announced
         self._storing: dict[asyncio.Task[None], int] = {}
         share_bytes = BUFFER_SHARE * host.config.memory_bytes / max(len(host.config.peers), 1)
         self._most_bytes = min(STORING_BYTES, share_bytes)
@@ -188,12 +204,22 @@ class Requester:
             self._tasks.start(self._send_upkeep(Forget(receiver.job), receiver.meter))
 
     def close(self) -> None:
+        self._keep_unfinished()
         self.channel.close()
         self._tasks.cancel()
         for call in self._calls.values():
             if not call.answer.done():
                 call.answer.set_result(None)
         self._on_change()
+
+    def _keep_unfinished(self) -> None:
+        """So that a message gets through even if no connection lasts as long as it takes."""
+        head, chunks = self.channel.unfinished()
+        if isinstance(head, Data) and (want := self._wants.pop(head.ticket, None)):
+            receiver, name = want
+            had = [self._had.get(head.ticket, b"")] * isinstance(head, Rest)
+            receiver.begun[name.site] = Begun(name, [*had, *chunks])
+            self._on_progress()
 
     def _tickets(self, count: int) -> int:
         self._next_ticket += count
@@ -216,19 +242,28 @@ class Requester:
         names = self._unasked[receiver]
         with contextlib.suppress(Unavailable):  # the job has ended
             while names:
+                begun, had = receiver.begun.get(self.sender.peer), None
+                if begun and begun.name in names:
+                    had = await hashed(self._host, await joined(begun.chunks))
                 groups: dict[tuple[str, int], list[MessageName]] = defaultdict(list)
                 count = min(len(names), MAX_NAMES_PER_WANT)
                 for name in (names.popleft() for _ in range(count)):
                     groups[name.kind, name.round].append(name)
                 first = self._tickets(count)
+                packets: list[Packet] = []
                 for ticket, name in enumerate(itertools.chain(*groups.values()), first):
                     self._wants[ticket] = (receiver, name)
+                    if begun and had and name == begun.name:
+                        self._had[ticket] = had.payload
+                        packets.append(Have(ticket, len(had.payload), had.digest))
                 runs = [
                     Run(CROSSING_KINDS.index(kind), round_, [name.part for name in group])
                     for (kind, round_), group in groups.items()
                 ]
-                want = Want(first, receiver.job, runs)
-                await self.sender.send_upkeep(self.channel, receiver.meter, Purpose.MESSAGES, want)
+                for packet in *packets, Want(first, receiver.job, runs):
+                    await self.sender.send_upkeep(
+                        self.channel, receiver.meter, Purpose.MESSAGES, packet
+                    )
         del self._unasked[receiver]
 
     async def _read_all(self) -> None:
@@ -268,9 +303,10 @@ class Requester:
                 call.answer.set_result((head.failed, payload))
 
     async def _on_data(self, head: Data, payload: bytes) -> None:
+        had = self._had.pop(head.ticket, b"") * isinstance(head, Rest)
         if head.ticket not in self._wants:  # its job has ended since
             return
-        task = self._tasks.start(self._store(*self._wants.pop(head.ticket), head, payload))
+        task = self._tasks.start(self._store(*self._wants.pop(head.ticket), head, had, payload))
         self._storing[task] = len(payload)
         task.add_done_callback(self._storing.pop)
         while len(self._storing) > 1 and (
@@ -281,10 +317,12 @@ class Requester:
             self._held_up = False
 
     async def _store(
-        self, receiver: Receiver, name: MessageName, head: Data, payload: bytes
+        self, receiver: Receiver, name: MessageName, head: Data, had: bytes, payload: bytes
     ) -> None:
-        message = await hashed(self._host, payload)
-        self.sender.note_arrival(receiver.meter, Transfer(head, message, name))
+        message = await hashed(self._host, await joined([had, payload]) if had else payload)
+        self.sender.note_arrival(receiver.meter, Transfer(head, message, name, len(had)))
+        if (begun := receiver.begun.get(name.site)) and begun.name == name:
+            del receiver.begun[name.site]
         trip_s, offset_s = min(self.samples, default=(self._guessed_trip_s, 0.0))
         ready_at = monotonic() - age_s(head.ready, self._host.now_us() + round(offset_s * 1e6))
         await receiver.accept(name, message, Delivery(ready_at, trip_s, self._outage()))

@@ -16,9 +16,11 @@ from farspan.border.frames import (
     Call,
     Data,
     Forget,
+    Have,
     Ping,
     Pong,
     Request,
+    Rest,
     Want,
     decode,
     stamp,
@@ -27,7 +29,7 @@ from farspan.border.messages import CROSSING_KINDS, MAX_MESSAGE_BYTES, MessageNa
 from farspan.border.meter import Meter
 from farspan.border.requester import MAX_OPEN_CALLS
 from farspan.border.sender import Sender, Transfer
-from farspan.border.store import hashed
+from farspan.border.store import Message, hashed
 from farspan.concurrency import Tasks
 from farspan.errors import BadInput, FarspanError, Forbidden, Refused, Unavailable
 from farspan.plain import packed
@@ -77,6 +79,7 @@ class Responder:
         self._tasks = Tasks(on_failure=self.close)
         self._wants: dict[str, dict[MessageName, int]] = {}  # job -> not yet offered -> ticket
         self._ready: dict[str, deque[tuple[MessageName, Data]]] = {}
+        self._haves: dict[int, Have] = {}  # by ticket
         self._calls: dict[int, int] = {}  # ticket -> bytes
 
     async def run(self, on_packet: Callable[[Request], None]) -> None:
@@ -87,6 +90,8 @@ class Responder:
                 on_packet(head)
                 if isinstance(head, Want):
                     self._on_want(head)
+                elif isinstance(head, Have):
+                    self._on_have(head)
                 elif isinstance(head, Call):
                     self._on_call(head, payload)
                 elif isinstance(head, Ping):
@@ -122,6 +127,10 @@ class Responder:
         if self.channel.urgent_frames > 2 * MAX_OPEN_CALLS:
             raise BadInput("it sends pings and reads no pongs")
         self.channel.send(Pong(self._host.now_us()))  # the ping paid for it
+
+    def _on_have(self, have: Have) -> None:
+        if len(self._haves) < MAX_WANTED_JOBS:  # beyond that, messages are sent whole
+            self._haves[have.ticket] = have
 
     def _on_want(self, want: Want) -> None:
         site = self._host.config.site
@@ -178,8 +187,16 @@ class Responder:
                 if exchange.is_offered(name, self._peer):
                     self.offered(exchange.job, name)
             else:
-                transfers.append(Transfer(head, message, name))
+                transfers.append(await self._transfer(head, message, name))
         return transfers
+
+    async def _transfer(self, head: Data, message: Message, name: MessageName) -> Transfer:
+        """Only the rest, if the asking end has the first bytes of this very message."""
+        if have := self._haves.pop(head.ticket, None):
+            first = await hashed(self._host, message.payload[: have.size_bytes])
+            if first.digest == have.digest:
+                return Transfer(Rest(head.ticket, head.ready), message, name, len(first.payload))
+        return Transfer(head, message, name)
 
     def _on_call(self, call: Call, payload: bytes) -> None:
         if call.ticket in self._calls:

@@ -5,7 +5,7 @@ from typing import Any, Literal, NamedTuple
 
 from farspan.border.api import Crossing, Purpose, second_hop
 from farspan.border.channel import Channel
-from farspan.border.frames import Packet, wire_bytes
+from farspan.border.frames import Have, Packet, Want, wire_bytes
 from farspan.border.ledger import Ledger
 from farspan.border.messages import MessageName
 from farspan.border.meter import Meter
@@ -22,10 +22,11 @@ class Transfer(NamedTuple):
     packet: Packet
     message: Message
     label: MessageName | str
+    skipped_bytes: int = 0  # its first ones, which the other end has
 
     @property
     def wire_bytes(self) -> int:
-        return wire_bytes(self.packet, len(self.message.payload))
+        return wire_bytes(self.packet, len(self.message.payload) - self.skipped_bytes)
 
 
 class Sender:
@@ -65,8 +66,10 @@ class Sender:
             refund(size_bytes)
             raise
         in_turn = purpose is Purpose.MESSAGES
-        for packet, message, _ in transfers:
-            channel.send(packet, message.payload, in_turn=in_turn, refund=refund)
+        for packet, message, _, skipped_bytes in transfers:
+            channel.send(
+                packet, memoryview(message.payload)[skipped_bytes:], in_turn=in_turn, refund=refund
+            )
         failpoint("border.after_send")
 
     async def send_upkeep(
@@ -75,7 +78,8 @@ class Sender:
         """Send a packet with no payload, and pay `extra` bytes for its reply."""
         size_bytes = wire_bytes(packet) + extra
         await meter.spend(self.hops, size_bytes, purpose)
-        self.note_upkeep(meter, type(packet).__name__.lower(), size_bytes)
+        kind = Want if isinstance(packet, Have) else type(packet)
+        self.note_upkeep(meter, kind.__name__.lower(), size_bytes)
         channel.send(packet)
 
     def note_upkeep(self, meter: Meter, kind: str, size_bytes: int) -> None:
