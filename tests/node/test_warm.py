@@ -35,5 +35,32 @@ def test_usual_jobs_need_no_kernel_that_a_node_has_not_loaded():
     assert not subprocess.check_output(command, cwd=Path(__file__).parents[2], text=True)
 
 
+def test_nodes_that_start_together_compile_each_kernel_once(tmp_path):
+    """Both have missed the cache before either may compile."""
+    (tmp_path / "kernel.py").write_text(
+        "from farspan.kernels.jit import kernel\n@kernel\ndef one():\n    return 1\n"
+    )
+    code = """if True:
+        import sys
+        from farspan.node import warm
+        from kernel import one
+
+        def missed(task, cached=warm.runs_from_cache):
+            print(cached(task), flush=True)
+            sys.stdin.read()
+
+        warm._all_tasks, warm.runs_from_cache = lambda: [one], missed
+        warm.compile_all()
+        print(len(one.stats.cache_hits))
+    """
+    how = {"cwd": tmp_path, "stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    nodes = [subprocess.Popen([sys.executable, "-c", code], **how) for _ in range(2)]
+    assert [node.stdout.readline() for node in nodes] == ["False\n"] * 2
+    for node in nodes:
+        node.stdin.close()
+    assert sorted(node.stdout.read() for node in nodes) == ["0\n", "1\n"]
+    assert [node.wait() for node in nodes] == [0, 0]
+
+
 if __name__ == "__main__":
     print_late_kernels()

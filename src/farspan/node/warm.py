@@ -3,6 +3,7 @@
 `python -m farspan.node.warm` fills numba's cache ahead of time.
 """
 
+import fcntl
 import multiprocessing
 import os
 import signal
@@ -34,8 +35,12 @@ def _all_tasks() -> list[Task]:
 
 @cache
 def compile_all() -> None:
+    """Nodes that share this installation take turns, and each loads what the others compiled."""
     for task in _all_tasks():
-        task()
+        if not runs_from_cache(task):
+            with open(__file__, "rb") as turn:
+                fcntl.flock(turn, fcntl.LOCK_EX)
+                task()
 
 
 def compile_side_by_side() -> None:
