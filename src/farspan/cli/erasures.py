@@ -126,10 +126,15 @@ def readmit(
     keys = _keys(keys or [], keys_file)
     named = dataset, keys, from_day, readmission_id
     done = client.readmit(*named, purged=purged, after=after or (), before=before or ())
+    since = f"from {done.from_day} on"
     if readmission_id:
         undone = _count_erased(client, dataset, keys, done.from_day) - done.overruled
         _check_not_undone(client, dataset, undone, "readmitted", "erasure or readmission")
-    lines = [f"{dataset}: readmitted {done.found:,} of {done.keys:,} keys from {done.from_day} on"]
+        eve = date.fromordinal(max(done.from_day.toordinal() - 1, 1))
+        barred = _count_erased(client, dataset, keys, eve) - done.overruled
+        if (earlier := done.found - barred) > 0:
+            since = f"before; a later readmission has given {earlier:,} of them an earlier day"
+    lines = [f"{dataset}: readmitted {done.found:,} of {done.keys:,} keys {since}"]
     if done.overruled:
         lines.append(f"{done.overruled:,} stay erased, since they were erased again later")
     if done.found + done.overruled < done.keys:
