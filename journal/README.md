@@ -63,6 +63,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [One site's real share, on real machines](real-share.md)
 - [Rehearsing that share: many machines, checked](rehearsing-a-share.md)
 - [The whole share: a cold job and nights, checked](whole-share.md)
+- [The whole share under the default policy](private-share.md)
 - [Planning a job without delaying it](job-planning.md)
 - [A cost model that counts today's jobs](cost-model.md)
 - [One memory budget for jobs that run together](jobs-at-once.md)
@@ -516,6 +517,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A job whose id had been used before passed its byte cap](bug-reused-job-id.md)
 - [Revoked keys worked after a restart, and were still sent to](bug-revoked-keys.md)
 - [Silent connections stayed open, and item names were printed raw](bug-silent-connections-and-raw-names.md)
+- [A message that took longer than a connection lasted never arrived](bug-messages-longer-than-a-connection.md)
 - [Three small faults of requests](bug-small-requests.md)
 
 </details>
@@ -585,6 +587,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Tests were eased after they failed](bug-eased-tests.md)
 - [The tests of the campaign's checker needed a lucky job](bug-checker-tests-needed-luck.md)
 - [Private tests passed or failed with the CPU](bug-tests-followed-the-cpu.md)
+- [Nodes that first started together each compiled every kernel](bug-nodes-compiled-the-same-kernels.md)
+- [A repeated readmission stated a day that no longer held](bug-a-repeated-readmission-s-day.md)
 - [A new authority locked running clients out](bug-clients-kept-old-profiles.md)
 - [One erasure filled disks that were a third empty](bug-erasure-filled-the-disks.md)
 - [One expired node was blamed on the admin's profile](bug-one-expired-node.md)
