@@ -13,7 +13,7 @@ from farspan.jobs.protocol import Inventory
 from farspan.specs import ModelSpec
 from tests.jobs.builders import MODEL, Log
 from tests.jobs.stage import SITES, on_stage
-from tests.jobs.test_identity import client, declare, fork, run
+from tests.jobs.test_identity import add_unheard, client, declare, fork, run
 from tests.jobs.test_site_changes import retire
 from tests.support.site import eventually
 
@@ -58,7 +58,7 @@ async def test_a_fork_that_another_site_took_is_mended_without_the_sound_site_s_
     await eventually(lambda: stage.services("b").rows.dataset("named").columns == 3)
     await stage.stop("b")
     await stage.lose("a")
-    await stage.rows["a"].add_items("named", ["other"])
+    await add_unheard(stage, ["other"])
     await stage.start("c")
     await eventually(lambda: stage.services("c").rows.dataset("named").columns == 3)
     await stage.start("b")

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from farspan.client.site import Client
 from farspan.errors import Conflict, NotReady, Refused
 from farspan.jobs.api import JobRequest, Resume
+from farspan.jobs.site import SiteServices
 from farspan.jobs.tombstones import Tombstones
 from farspan.rows.service import RowService
 from farspan.specs import ModelSpec
@@ -41,6 +42,12 @@ def client(stage, site):
     return Client(stage.cluster[site].connect())
 
 
+async def add_unheard(stage, items):
+    """As site a would if it did not know of its loss, or ran release 0.11.0."""
+    with mock.patch.object(SiteServices, "_may_lack_items", return_value=False):
+        await stage.rows["a"].add_items("named", items)
+
+
 async def fork(stage):
     """The owner is restored, and then gives column 2 to another item than the others have."""
     await declare(stage, ["x", "y"])
@@ -50,7 +57,7 @@ async def fork(stage):
     await run(stage, "j1")
     await asyncio.gather(stage.stop("b"), stage.stop("c"))
     await stage.lose("a")
-    await stage.rows["a"].add_items("named", ["other"])
+    await add_unheard(stage, ["other"])
     await asyncio.gather(stage.start("b"), stage.start("c"))
     await eventually(lambda: stage.table("a").history.losses and not stage.table("a").unasked)
     await stage.operator["a"].resume(Resume(rows="reloaded"))

@@ -3,7 +3,7 @@
 from farspan import failpoints
 from farspan.jobs.agreement import forked_sites
 from tests.jobs.stage import on_stage
-from tests.jobs.test_identity import declare
+from tests.jobs.test_identity import add_unheard, declare
 from tests.support.site import eventually
 
 
@@ -20,7 +20,7 @@ async def test_after_a_crash_at_the_last_piece_a_third_site_can_still_drop_its_f
     await eventually(lambda: stage.services("b").rows.dataset("named").columns == 3)
     await stage.stop("b")
     await stage.lose("a")
-    await stage.rows["a"].add_items("named", ["x", "y"])
+    await add_unheard(stage, ["x", "y"])
     await stage.start("c")
     await eventually(lambda: digest("c") == digest("a") and "c" not in stage.table("a").unasked)
     await stage.stop("c")

@@ -78,6 +78,7 @@ class Call(Packet, frozen=True, tag=2):
     job: Name | None
     timeout_s: Annotated[float, Meta(ge=0, le=1e9)] | None
     purpose: Purpose = Purpose.CALLS  # of the answer
+    setbacks: Count = 0  # that the calling site knows of itself; see `jobs.replaced`
 
 
 class Ping(Packet, frozen=True, tag=3):

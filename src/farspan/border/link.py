@@ -165,6 +165,7 @@ class Link:
         purpose: Purpose,
         timeout_s: float | None,
         on_sent: Callable[[], None],
+        setbacks: Callable[[], int] = int,
     ) -> bytes:
         """The request and any dialling draw on the reserve. `purpose` is that of the answer."""
         asking = max(purpose, Purpose.CALLS)
@@ -175,7 +176,8 @@ class Link:
                     raise meter.refusal(HANDSHAKE_BYTES)
                 await self._stepped.wait()
             payer = Payer(self._meter_of(job), asking)
-            return await usable[0].call(method, request, payer, purpose, timeout_s, on_sent)
+            call = usable[0].call
+            return await call(method, request, payer, purpose, timeout_s, on_sent, setbacks())
 
     def want(self, receiver: Receiver, name: MessageName) -> None:
         """Ask for a message, again on another connection if need be, until it is `received`."""

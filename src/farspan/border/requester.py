@@ -165,6 +165,7 @@ class Requester:
         answer_purpose: Purpose,
         timeout_s: float | None,
         on_sent: Callable[[], None] = lambda: None,
+        setbacks: int = 0,
     ) -> bytes:
         meter = payer.meter
         if len(self._calls) >= MAX_OPEN_CALLS:
@@ -172,7 +173,7 @@ class Requester:
         ticket = self._tickets(1)
         answer = asyncio.get_running_loop().create_future()
         self._calls[ticket] = _OpenCall(method, meter, answer)
-        call = Call(ticket, method, meter.job, timeout_s, answer_purpose)
+        call = Call(ticket, method, meter.job, timeout_s, answer_purpose, setbacks)
         transfer = Transfer(call, request, f"call:{method}")
         try:
             await self.channel.room()

@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections import deque
 from collections.abc import Awaitable, Callable, Mapping
+from contextvars import ContextVar
 from typing import Any, NamedTuple
 
 import msgspec
@@ -42,6 +43,9 @@ MAX_OPEN_CALL_BYTES = 2 * MAX_MESSAGE_BYTES
 BATCH_BYTES = 2**20  # one lease check and one ledger write cover this much
 BATCH_MESSAGES = 512
 GATHER_S = 0.005  # after a small batch, so that a trickle of messages does not cost a write each
+
+claimed_setbacks = ContextVar("claimed_setbacks", default=0)
+"""Of the call that is being answered."""
 
 logger = logging.getLogger(__name__)
 
@@ -258,6 +262,7 @@ class Responder:
             raise Forbidden(f"the border of site {site} does not admit {call.method[:64]!r}")
         method, handler, _ = self._handlers[call.method]
         request = decode(payload, method.request_type)
+        claimed_setbacks.set(call.setbacks)
         try:
             async with asyncio.timeout(call.timeout_s):
                 answer = packed(await handler(self._peer, request))

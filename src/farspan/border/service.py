@@ -60,6 +60,8 @@ class Border:
         self.members: Callable[[], Collection[str]] = lambda: host.config.sites
         """The sites that take part now. Others are dialled only for a call, and never relay."""
         self.gaps: Gaps = list
+        self.setbacks: Callable[[str], int] = lambda _site: 0
+        """What a call to a site claims, which its handler finds in `claimed_setbacks`."""
         self._host = host
         self._table = host.log.table("border", BorderState, Command, BorderState(), accounts.apply)
         self._store = Store(host)
@@ -126,8 +128,8 @@ class Border:
                 gateway.warm(job)
                 message = await hashed(self._host, payload)
                 on_sent = backoff.note_try if backoff else lambda: None
-                link = gateway.links[site]
-                answer = await link.call(method.name, message, job, purpose, timeout_s, on_sent)
+                asked = method.name, message, job, purpose, timeout_s, on_sent
+                answer = await gateway.links[site].call(*asked, partial(self.setbacks, site))
         except TimeoutError:
             problem = site in gateway.links and gateway.links[site].state().problem
             raise Unavailable(

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from farspan.concurrency import Backoff, together
-from farspan.jobs import repair
+from farspan.jobs import repair, replaced
 from farspan.jobs.commands import HoldChoices
 from farspan.jobs.site import CALL_TIMEOUT_S, SiteServices
 from farspan.jobs.telling import Teller
@@ -42,7 +42,7 @@ class Choices:
         site.versions.reads.committed = self._committed
         site.versions.reads.check_choices = self._check_all_are_known
         site.trade_choices = self._trade
-        site.serve(TRADE, self._hear)
+        site.serve(TRADE, self._answer)
         site.host.log.while_leader("jobs.choices", self._run)
 
     def _check_all_are_known(self) -> None:
@@ -62,13 +62,19 @@ class Choices:
             return None
         ids = {name: model.id for name, model in site.state.models.items()}
         due = bool(site.state.held_choices.get(peer)) and not self._doubts(peer)
-        return self._standing(peer), ids, list(site.state.apart), site.versions.model_ids(), due
+        own = self._standing(peer), site.state.history.told_to(peer).confirmed.epoch
+        return own, ids, list(site.state.apart), site.versions.model_ids(), due
 
     async def _trade(self, peer: str, backoff: Backoff | None = None) -> None:
         call, own = self._site.border.call, self._standing(peer)
         await self._hear(
             peer, await call(peer, TRADE, own, timeout_s=CALL_TIMEOUT_S, backoff=backoff)
         )
+
+    async def _answer(self, peer: str, theirs: Standing) -> Standing:
+        if replaced.is_outdated(self._site.state.history, peer):
+            return self._standing(peer)
+        return await self._hear(peer, theirs)
 
     async def _hear(self, peer: str, theirs: Standing) -> Standing:
         site, current, held = self._site, self._shared(theirs.choices), {}

@@ -36,6 +36,7 @@ READERS_FACTOR = 12  # an answer lasts so many times as long for readers of the 
 Request = tuple[Told, tuple[Loss, ...]]
 HISTORY: Method[Request, Remembered] = Method("jobs.history", Request, Remembered)
 IS_REPLACED: Method[None, bool] = Method("jobs.is_replaced", None, bool)
+ASK_IF_REPLACED: Method[None, bool] = Method("jobs.ask_if_replaced", None, bool)
 ASK_AROUND: Method[None, None] = Method("jobs.ask_around", None, None)
 
 logger = logging.getLogger(__name__)
@@ -68,6 +69,8 @@ class HistorySync:
         site.is_cut_off = lambda: all(map(self._is_away, site.peers))
         site.rows.check_not_replaced = self._check_not_replaced
         site.host.rpc.serve(IS_REPLACED, self._is_replaced)
+        site.ask_if_replaced = self._ask_if_replaced
+        site.host.rpc.serve(ASK_IF_REPLACED, self._find_if_replaced)
         site.serve(HISTORY, self._hear)
         site.host.log.while_leader("jobs.tell_history", self._run)
 
@@ -100,6 +103,20 @@ class HistorySync:
             return  # the leader runs release 0.9.0 or earlier, and has yet to be restarted
         if replaced:
             raise Unavailable(Restoring(REPLACED).refusal)
+
+    async def _ask_if_replaced(self) -> None:
+        """Before a change that other sites would take, since idle machines have nothing to tell."""
+        if not self._site.peers:
+            return
+        if await self._site.ask_leader(ASK_IF_REPLACED, None):
+            raise Unavailable(Restoring(REPLACED).refusal)
+
+    async def _find_if_replaced(self, _: None) -> bool:
+        site = self._site
+        if not self._was_just_answered():
+            self._ask()
+            await site.until(self._has_tried, REACH_TIMEOUT_S)
+        return site.host.log.restoring.state.attempt == REPLACED
 
     async def _is_replaced(self, _: None) -> bool:
         """A site that is cut off must go on loading, so silence counts as a no.
@@ -250,7 +267,8 @@ class HistorySync:
         return any(rows.last_change_us(dataset.name) > told_us for dataset in rows.datasets())
 
     def _view_for(self, peer: str) -> object:
-        setbacks = self._site.state.history.heard_from(peer).setbacks
+        history = self._site.state.history
+        setbacks = history.heard_from(peer).setbacks, history.told_to(peer).confirmed.epoch
         return self._membership.view(), setbacks, self._membership.doubted()
 
     def _signs_of_life(self, peer: str) -> object:

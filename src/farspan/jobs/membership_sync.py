@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from farspan.concurrency import together
 from farspan.errors import FarspanError
 from farspan.failpoints import failpoint
+from farspan.jobs import replaced
 from farspan.jobs.api import SiteChange
 from farspan.jobs.commands import HearView
 from farspan.jobs.history import Mark
@@ -79,7 +80,8 @@ class MembershipSync:
         return sorted(unaware)
 
     async def _answer(self, peer: str, view: View) -> View:
-        await self._hear(peer, view)
+        is_outdated = replaced.is_outdated(self._site.state.history, peer)
+        await self._hear(peer, view.with_deletions() if is_outdated else view)
         return await self._ready_view()
 
     async def _hear(self, peer: str, view: View) -> None:

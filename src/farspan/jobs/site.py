@@ -15,6 +15,7 @@ from farspan.border.service import Border
 from farspan.concurrency import Backoff, Wakeup, first_of, wait_at_most
 from farspan.errors import Forbidden, NotOwnerYet, Refused, Unavailable
 from farspan.exposure.service import Budget
+from farspan.jobs import replaced
 from farspan.jobs.api import JobRequest
 from farspan.jobs.carried_time import CarriedTime
 from farspan.jobs.clocks import Clocks
@@ -84,6 +85,7 @@ class SiteServices:
         host.keep_running("jobs.note_start", self._note_start)
         border.members = lambda: self.sites
         border.gaps = lambda: self.state.history.gaps()
+        border.setbacks = lambda peer: replaced.setbacks_for(self.state.history, peer)
         self.clocks = Clocks(host)
         self.carried = CarriedTime(host, self.clocks)
         self.trade_choices: Callable[[str], Awaitable[None]] = lambda _peer: asyncio.sleep(0)
@@ -96,6 +98,7 @@ class SiteServices:
         self.copy_items: Callable[[str, str], Awaitable[None]] = lambda *_: asyncio.sleep(0)
         self.is_cut_off: Callable[[], bool] = lambda: False  # no site has answered of late
         self.is_confirmed: Callable[[], Awaitable[bool]] = lambda: asyncio.sleep(0, False)
+        self.ask_if_replaced: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)  # it raises
         self.is_offering: Callable[[str], bool] = lambda _dataset: False  # new items, to its owner
         self.marked: dict[str, dict[str, int]] = {}  # see `marked_us`
         self.awaiting_notes = 0  # on the leader: acknowledgements, for which no mark is put off
@@ -180,6 +183,7 @@ class SiteServices:
     async def settle(self) -> None:
         """Before a declaration or deletion: catch up, and raise NotReady if a loss needs that."""
         await self.await_check()
+        await self.ask_if_replaced()
         await wait_at_most(self.host.log.until(lambda: not self.state.unasked), SETTLING_S)
         history = self.state.history  # a site that is cut off must be able to go on loading
         if history.open_loss() and any(map(history.has_checked, self.peers)):
@@ -187,11 +191,18 @@ class SiteServices:
 
     async def _before_declaring(self, dataset: str) -> None:
         await self.settle()
-        if self.state.inheriting and self.rows.has_dataset(dataset):
+        state = self.state
+        if self.rows.has_dataset(dataset) and (state.inheriting or self._may_lack_items(dataset)):
+            role = "as an heir" if state.inheriting else "after its loss"
             raise NotOwnerYet(
-                f"as an heir, site {self.name} cannot widen dataset {dataset} before it has heard "
-                f"which items site {', '.join(self.state.unasked)} has"
+                f"{role}, site {self.name} cannot widen dataset {dataset} before it has heard "
+                f"which items site {', '.join(state.unasked)} has"
             )
+
+    def _may_lack_items(self, dataset: str) -> bool:
+        """Any one site may alone have some that this one has lost. A mere width has no order."""
+        is_named = self.rows.store.state.ledger(dataset).is_named
+        return bool(is_named and self.state.unasked and self.state.history.open_loss())
 
     async def _check_has_all_datasets(self) -> None:
         await self.settle()
@@ -332,6 +343,8 @@ class SiteServices:
                 raise Unavailable(f"site {self.name} has not yet added site {peer}")
             if self.name not in self.sites:
                 raise Unavailable(f"site {self.name} is not one of the federation's")
+            if method.name not in replaced.HEARD_ANYWAY:
+                replaced.check_current(self.state.history, self.name, peer)
             return await handler(peer, request)
 
         self.border.serve(method, for_members, last_word=last_word)
