@@ -76,12 +76,12 @@ async def test_old_machines_stop_themselves_and_leave_the_site_alone(stage, stor
         assert (await rows.receipt("d", "request")).rows == 1
 
 
-def put(client):
-    client.rows.put("d", "late", Batch(["late"], [0, 1], [1], [1]))
+def put(client, **options):
+    client.rows.put("d", "late", Batch(["late"], [0, 1], [1], [1]), **options)
 
 
-def ingest(client):
-    client.ingest("d", pa.table({"user": ["late"], "item": [1]}), load_id="late")
+def ingest(client, **options):
+    client.ingest("d", pa.table({"user": ["late"], "item": [1]}), load_id="late", **options)
 
 
 @pytest.mark.parametrize("load", [put, ingest])

@@ -37,10 +37,10 @@ def strays(stage, at):
     return stage.services(at).jobs.notes.kept_for("b", STRAYS)
 
 
-async def check_late_is_asked_for(stage):
+async def check_late_is_asked_for(stage, load=put):
     with pytest.raises(Conflict, match=r"has yet to repeat .*: (load|batch) late, saved at"):
         await resume(stage, "b")
-    await stage.put("b", "late", replay=True)
+    await asyncio.to_thread(load, Client(stage.cluster["b"].connect()), replay=True)
     await resume(stage, "b")
     assert (await stage.commit("whole")).solution.rows == len(SITES) + 1
 
@@ -56,7 +56,7 @@ async def test_a_load_at_old_machines_stops_jobs_once_they_meet_a_site(stage, st
     await stage.start("c")
     with pytest.raises(Refused, match="site b was wiped or restored"):
         await stage.commit("j")
-    await check_late_is_asked_for(stage)
+    await check_late_is_asked_for(stage, load)
 
 
 @on_stage()

@@ -1,10 +1,11 @@
 """The list of what a site that has lost its past must send again, in the order of its past."""
 
 import heapq
-from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections import defaultdict, deque
+from collections.abc import Iterator
 from contextlib import suppress
 from copy import copy
+from itertools import islice
 from typing import NamedTuple
 
 from farspan.errors import FarspanError
@@ -91,7 +92,7 @@ def _placed(
 
 
 class Listing(NamedTuple):
-    """In words. Each dataset's steps are numbered across both."""
+    """In words. Both end at the same point of a dataset's past."""
 
     erasures: list[Finding]
     changes: list[str]
@@ -113,21 +114,22 @@ async def listing(site: SiteServices, with_rows: bool, with_erasures: bool) -> L
             if with_rows and due.change.time_us not in named
             if with_erasures or due.change.kind != "readmission"
         ]
-        steps: Iterable[Note | Due] = heapq.merge(lost, dues, key=_time_us)
-        words = []
-        for number, step in zip(range(1, STEPS + 1), steps, strict=False):
+        steps = list(islice(heapq.merge(lost, dues, key=_time_us), STEPS))
+        words, left = [], deque(lost)
+        for step in steps:
             if isinstance(step, Note):
-                details[step] = _step(number, ["--purged"] * (step.time_us in purged))
+                details[left.popleft()] = " (with --purged)" * (step.time_us in purged)
             else:
-                words.append(await _words(site, name, step, number))
+                place = [f"before {left[0].kind} {left[0].id}"] if left else []
+                place = place or [f"after {each.kind} {each.id}" for each in lost[-1:]]
+                words.append(await _words(site, name, step, place))
         if dues:
             more = [f"and {len(dues) - len(words)} more"] * (len(dues) > len(words))
             declare = "" if name in rows.ledgers else f"create dataset {name} again, and to "
             causes.append(
                 f"site {site.name} has yet to {declare}repeat these changes of dataset {name}: "
                 + "; ".join([*words, *more])
-                + "; send them again in the order of their steps, under their old ids, and loads "
-                "with --replay"
+                + "; send them again in that order, under their old ids, and loads with --replay"
             )
     causes += _unplaced_words(site, owed.unplaced) if with_rows else ()
     return Listing(list(lost_erasures.missing(site, details if with_erasures else None)), causes)
@@ -137,27 +139,21 @@ def _time_us(step: Note | Due) -> int:
     return step.time_us if isinstance(step, Note) else step.change.time_us
 
 
-def _step(number: int, options: Iterable[str]) -> str:
-    given = " ".join(options)
-    return f"step {number}{f', with {given}' if given else ''}"
-
-
-async def _words(site: SiteServices, dataset: str, due: Due, number: int) -> str:
-    change, detail = due.change, _step(number, due.options)
+async def _words(site: SiteServices, dataset: str, due: Due, place: list[str]) -> str:
+    change, details = due.change, [*place, *[f"with {' '.join(due.options)}"] * bool(due.options)]
     if due.unnoted:
-        return (
-            f"every earlier {change.kind} that the site has lost, saved at "
-            f"{iso_time(change.saved_us)} or before ({detail}, which were too many to list)"
-        )
-    if change.kind == "quarantine" and site.rows.has_dataset(dataset):
+        details.append("or earlier, and too many to list")
+    elif change.kind == "quarantine" and site.rows.has_dataset(dataset):
         with suppress(FarspanError):
             key = await site.rows.key_of(dataset, change.row)
-            detail += f", of key {key!r}" * bool(key)
+            details += [f"of key {key!r}"] * bool(key)
     if due.counts:
-        detail += ", but what was added under that id had another effect, so load a new export"
+        details.append("but what this id has added had another effect, so load a new export")
     elif due.tried:
-        detail += ", under a new id, since what was sent under that one had another effect"
-    return f"{_named(change)}, saved at {iso_time(change.saved_us)} ({detail})"
+        details.append("under a new id, since what was sent under this one had another effect")
+    what = f"every earlier {change.kind} that was lost" if due.unnoted else _named(change)
+    detail = f" ({', '.join(details)})" * bool(details)
+    return f"{what}, saved at {iso_time(change.saved_us)}{detail}"
 
 
 def _named(change: Change) -> str:

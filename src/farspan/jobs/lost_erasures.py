@@ -176,14 +176,14 @@ def _listed(notes: dict[Note, str], details: dict[Note, str] | None) -> str:
     def words(note: Note) -> str:
         if not note.readable:
             return "one whose note no key of these nodes opens"
-        kind, day = ("readmission", f" from {note.from_day}") if note.from_day else ("erasure", "")
+        kind, day = note.kind, f" from {note.from_day}" if note.from_day else ""
         keys = f"{note.keys} key{'s' * (note.keys != 1)}"
         unless = f", unless {notes[note]} was its repeat" if notes[note] else ""
         name, _, batch = note.id.rpartition(":")
         if name and batch.isdecimal() and not note.from_day:
             day = f" (--id {name} if it came from `ingest`)"
         made = f"made at {iso_time(note.time_us)}{unless}"
-        return f"{kind} {note.id} of {keys}{day}, {made}{f' ({details[note]})' if details else ''}"
+        return f"{kind} {note.id} of {keys}{day}, {made}{details[note] if details else ''}"
 
     shown = list(notes)[:NAMED] if details is None else [n for n in notes if n in details]
     more = [f"and {len(notes) - len(shown)} more"] * (len(notes) > len(shown))
