@@ -2,7 +2,7 @@
 
 import heapq
 from collections import defaultdict, deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from copy import copy
 from itertools import islice
@@ -114,9 +114,9 @@ async def listing(site: SiteServices, with_rows: bool, with_erasures: bool) -> L
             if with_rows and due.change.time_us not in named
             if with_erasures or due.change.kind != "readmission"
         ]
-        steps = list(islice(heapq.merge(lost, dues, key=_time_us), STEPS))
+        steps: Iterable[Note | Due] = heapq.merge(lost, dues, key=_time_us)
         words, left = [], deque(lost)
-        for step in steps:
+        for step in islice(steps, STEPS):
             if isinstance(step, Note):
                 details[left.popleft()] = " (with --purged)" * (step.time_us in purged)
             else:
