@@ -11,17 +11,19 @@ from msgspec.structs import replace
 from farspan import Client
 from farspan.backup.pruning import Pruning
 from farspan.client.backups import BackupsClient
+from farspan.client.jobs import JobsClient
 from farspan.client.operator import OperatorClient
 from farspan.client.rows import RowsClient
 from farspan.client.versions import VersionsClient
 from farspan.errors import NotReady, Unavailable
-from farspan.jobs import history_sync
+from farspan.jobs import declarations, history_sync
 from farspan.jobs.api import Resume
 from farspan.jobs.history import History, Mark, Remembered
 from farspan.jobs.history_sync import HistorySync
 from farspan.jobs.membership_sync import SHOW
 from farspan.jobs.site import SiteServices
 from farspan.rows.batch import Batch
+from farspan.specs import ModelSpec
 from tests.backup.staged import backups, resume, wipe
 from tests.jobs.conftest import by_snapshot  # noqa: F401
 from tests.jobs.stage import SITES, Blocking, on_stage
@@ -259,6 +261,67 @@ async def test_idle_old_machines_prune_no_backup(stage, store, monkeypatch, by_s
         with pytest.raises((NotReady, Unavailable), match="on other machines"):
             await Blocking(BackupsClient(old.connect(retry_s=3))).back_up(store)
     assert not pruned
+
+
+@on_stage()
+async def test_idle_old_machines_add_no_item(stage, store, monkeypatch, by_snapshot):  # noqa: F811
+    await stage.rows["b"].create_dataset("named", items=["x"])
+    await stage.jobs["b"].wait_dataset_declared("named")
+    async with idle_old_machines(stage, store, monkeypatch) as old:
+        with pytest.raises(Unavailable, match="on other machines"):
+            await Blocking(RowsClient(old.connect(retry_s=3))).add_items("named", ["jazz"])
+    assert [await stage.rows[site].catalogue("named") for site in SITES] == [["x"]] * 3
+
+
+@on_stage()
+async def test_no_site_takes_what_old_machines_declared_before_they_could_ask(
+    stage,
+    store,
+    monkeypatch,
+    by_snapshot,  # noqa: F811
+):
+    async def tell_unless_old(self, *arguments):
+        is_old = self._site.host in old.hosts.values()
+        await (asyncio.Event().wait() if is_old else tell(self, *arguments))
+
+    await stage.rows["b"].create_dataset("named", items=["x"])
+    await stage.jobs["b"].create_model(ModelSpec(name="n", dataset="named", k=1))
+    await stage.jobs["b"].wait_declared("n")
+    await backups(stage, "b").back_up(store)
+    tell = HistorySync._tell
+    async with old_machines(stage) as old:
+        await wipe(stage, "b")
+        await backups(stage, "b").restore(store)
+        await resume(stage, "b")
+        monkeypatch.setattr(HistorySync, "_tell", tell_unless_old)
+        await old.restart(*old.nodes)
+        services = old.services[await old.leader()]
+        await Blocking(RowsClient(old.connect())).add_items("named", ["jazz"])
+        await Blocking(JobsClient(old.connect())).delete_model("n")
+        piece = await services.rows.export("named", 1)
+        with pytest.raises(Unavailable, match="may have been replaced"):
+            await services.border.call("a", declarations.DATASET, piece)
+        assert not await services.jobs.site.ask_leader(SHOW, ["a"])
+    assert await stage.rows["a"].catalogue("named") == ["x"]
+    assert not stage.table("a").membership.heard["b"].deleted_models
+
+
+@on_stage()
+async def test_a_restored_owner_adds_no_item_before_every_site_has_answered(stage):
+    await stage.rows["a"].create_dataset("named", items=["x"])
+    await stage.jobs["a"].wait_dataset_declared("named")
+    await stage.back_up("a")
+    await stage.rows["a"].add_items("named", ["lost"])
+    await stage.jobs["a"].wait_dataset_declared("named")
+    await asyncio.gather(*map(stage.stop, "bc"))
+    await stage.lose("a")
+    await eventually(lambda: stage.table("a").history.open_loss())
+    with pytest.raises(NotReady, match="before it has heard which items site b, c has"):
+        await stage.rows["a"].add_items("named", ["other"])
+    await asyncio.gather(*map(stage.start, "bc"))
+    await eventually(lambda: not stage.table("a").unasked)
+    await stage.rows["a"].add_items("named", ["other"])
+    assert await stage.rows["a"].catalogue("named") == ["x", "lost", "other"]
 
 
 def test_a_loss_that_a_backup_has_shown_proves_no_epoch_either():

@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import asynccontextmanager
 
+import pyarrow as pa
 import pytest
 
 from farspan import Client
@@ -77,6 +78,44 @@ async def test_no_job_gets_past_a_load_that_was_told_while_the_new_machines_were
     with pytest.raises(Refused, match="site b was wiped or restored"):
         await stage.commit("j")
     await check_late_is_asked_for(stage)
+
+
+@pytest.mark.parametrize("again", ["restored", "wiped and restored"])
+@on_stage()
+async def test_a_load_at_old_machines_outlasts_a_restore_of_the_new_ones(stage, store, again):
+    await backups(stage, "b").back_up(store)
+    async with old_machines(stage) as old:
+        await asyncio.gather(*map(stage.stop, "ac"))
+        await old.restart(*old.nodes)
+        await asyncio.to_thread(put, Client(old.connect()))
+        await asyncio.gather(*map(old.stop, list(old.hosts)))
+        await asyncio.gather(*map(stage.start, "ac"))
+        await wipe(stage, "b")
+        for node in old.nodes:
+            await old.start(node)
+        await eventually(lambda: all(host.log.frozen for host in old.hosts.values()), 60)
+    await eventually(lambda: not (strays(stage, "a") or strays(stage, "c")))
+    if again != "restored":
+        await wipe(stage, "b")
+    await backups(stage, "b").restore(store)
+    await check_late_is_asked_for(stage)
+
+
+@on_stage()
+async def test_an_export_stands_in_only_for_the_loads_that_old_machines_took_before(stage, store):
+    def load(client, name, **options):
+        lines = pa.table({"user": ["first", name], "item": [1, 1]})
+        return asyncio.to_thread(client.ingest, "d", lines, load_id=name, **options)
+
+    async with cut_off_old_machines(stage, store) as old:
+        live = Client(stage.cluster["b"].connect())
+        await load(Client(old.connect()), "monday")
+        await load(live, "everyone", full=True)
+        await load(Client(old.connect()), "tuesday")
+        await asyncio.gather(*map(stage.start, "ac"))
+        await eventually(lambda: stage.table("b").history.open_loss(), 60)
+    with pytest.raises(Conflict, match=r"dataset d: load tuesday, saved at \S+ send"):
+        await resume(stage, "b")
 
 
 @on_stage()

@@ -213,6 +213,23 @@ def test_a_node_sheds_erased_rows_before_it_confirms(run, monkeypatch, window_da
         assert not node.files() & before and node.cache.kept_rows() == {"d": 93}
 
 
+def test_no_erasure_is_done_while_a_second_disk_is_missing_or_has_the_rows(run, caplog):
+    @run()
+    async def story(node):
+        await node.job("first")
+        await node.site.stop("n1")
+        away, mount = (node.folder.parent.with_name(name) for name in ("unmounted", "second disk"))
+        node.folder.rename(away)
+        node.folder.symlink_to(mount)
+        await node.site.restart("n1")
+        await node.rows.put("d", "erase", Batch.erasing(np.arange(7)), 0)
+        await eventually(lambda: "second disk, which is missing" in caplog.text)
+        assert "n1" in node.rows.holdings("d").erasures[0].waiting_for
+        away.rename(mount)
+        await node.erased()
+        assert not node.files()
+
+
 @pytest.mark.parametrize("event", ["expiry", "deletion", "erasure"])
 def test_tiles_of_an_old_disk_go_at_the_start(run, tmp_path, event):
     @run(2)

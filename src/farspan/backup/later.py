@@ -33,7 +33,7 @@ def keep_spent(restored: States, later: States) -> None:
 
 def keep_owed(restored: States, empty: States) -> None:
     """The site that has told the empty one of some lost changes may be gone by now."""
-    heard = (each for each in empty["jobs"].recovery.lost_changes if each.dataset)
+    heard = [each for each in empty["jobs"].recovery.lost_changes if each.dataset]
     lost = changes.not_held(restored["rows"].ledgers.values(), heard, FOREVER_US)
     restored["jobs"].recovery.owe_changes(lost)
 

@@ -12,7 +12,7 @@ from typing import cast
 import msgspec
 from aiohttp import web
 
-from farspan.border import accounts
+from farspan.border import accounts, other_half
 from farspan.border.accounts import Account, BorderState, Command, account_name
 from farspan.border.api import RESERVE_BYTES, LinkState, Purpose, ends_of_hop
 from farspan.border.audit import Gaps, add_audit_routes
@@ -51,6 +51,7 @@ PROBE_BYTES = 512 * 2**10
 PROBE_COUNTS, STILL_RISING = (1, 2, 4, 8), 1.2
 
 PROBE = Method[None, bytes]("border.probe", None, bytes)
+THEIR_GATEWAY = Method[str, str]("border.their_gateway", str, str)
 
 
 class Border:
@@ -73,6 +74,7 @@ class Border:
         self._changed = Wakeup()
         self.serve(PROBE, _probe)
         self.serve(RELAY, self._offer_relay)
+        host.rpc.serve(THEIR_GATEWAY, lambda site: self._leading().links[site].confirm(None))
         self.segments = Segments(host)
         add_audit_routes(host, self.segments, self._ledger, self._tap, lambda: self.gaps())
         host.api.route("GET", PATH, "peer", self._admit)
@@ -261,6 +263,8 @@ class Border:
 
     async def _admit(self, request: web.Request) -> web.StreamResponse:
         """Take the connection over from HTTP, or name the node that would."""
+        if other_half.ASKING_HEADER in request.headers:
+            return await self._name_their_gateway(caller(request).site)
         if (asked := request.headers.get("Upgrade", "")) != PROTOCOL:
             raise BadInput(f"{OTHER_PROTOCOL} {PROTOCOL}, not {asked[:64]!r}")
         origin, transport = self._origin(request), request.transport
@@ -291,6 +295,14 @@ class Border:
             transport.abort()
             request.protocol.connection_lost(None)
         return web.Response()
+
+    async def _name_their_gateway(self, site: str) -> web.Response:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(other_half.LOOK_S):
+                leader = await self._await_gateway(lambda: None)
+                node = await self._host.rpc.call(leader, THEIR_GATEWAY, site, other_half.LOOK_S)
+                return web.Response(headers={GATEWAY_HEADER: node})
+        raise Unavailable(f"site {self._host.config.site} reaches no gateway of site {site}")
 
     def _origin(self, request: web.Request) -> Origin:
         text = request.headers.get(CONNECTION_HEADER, "")

@@ -93,7 +93,8 @@ class ChangeMemory:
         for ledger in self._ledgers():
             key = drop_key(ledger.dataset)
             found += SOURCES[kind](ledger, Span(start.get(key, 0), end.get(key, 0), most))
-        return [replace(each, replayed=each.time_us > back_us) for each in found]
+        loss_us = loss.found_us if (loss := self._site.state.history.open_loss()) else 0
+        return [replace(each, loss_us=loss_us * (each.time_us > back_us)) for each in found]
 
     def _sealed(self, own: list[Change]) -> list[bytes]:
         cipher = AESSIV(self._erasures.secret) if own else None
@@ -123,9 +124,10 @@ class ChangeMemory:
         )
         ledgers, history, recovery = self._ledgers(), site.state.history, site.state.recovery
         forks_us = [loss.since_us for loss in history.losses if loss.went_back] or [FOREVER_US]
-        notes = changes.not_held(ledgers, notes, site.back_since_us())
-        notes += changes.not_held(ledgers, strange, min(forks_us))
-        ids = set(ids).difference(*map(changes.stamps_of, ledgers), recovery.all_settled())
+        unheld = changes.not_held(ledgers, notes, site.back_since_us())
+        held = set(notes).difference(unheld)  # once given up, perhaps, but back from a backup
+        notes = unheld + changes.not_held(ledgers, strange, min(forks_us))
+        ids = ids.difference((each.identity for each in held), recovery.all_settled())
         done = recovery.all_settled() | ids
         now_us = max([site.host.log.applied_time_us, *(each.clock_us for each in ledgers)])
         news = (each for each in recovery.news_among(notes) if not each.is_among(done))
@@ -171,5 +173,5 @@ def _opened_ids(sealed: list[bytes], ciphers: list[AESSIV]) -> set[int]:
         if packed := changes.unseal(each, ciphers, b"ids"):
             ids.update(msgspec.msgpack.decode(packed, type=list[int]))
         else:
-            ids.add(Change.opened(each, ciphers).time_us)
+            ids.update(Change.opened(each, ciphers).ids[:2])
     return ids - {0}

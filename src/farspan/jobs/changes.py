@@ -5,7 +5,7 @@ before it, so that a note which no witness has kept still shows.
 """
 
 from bisect import bisect_left
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from datetime import date
 from itertools import groupby, takewhile
@@ -55,15 +55,21 @@ class Change(Struct, frozen=True, array_like=True):
     history: bool = False  # it is a day of one
     purged: bool = False  # of a readmission
     row: int = 0  # of a quarantine, its key's hash
-    replayed: bool = False  # it was made during a loss, and may only repeat an earlier change
+    loss_us: int = 0  # if it may repeat a lost change, the `found_us` of the loss then open
     # These two are no part of the sealed note.
     sealed_id: int = 0  # which knows it again once no key opens it
     arrived_us: int = 0  # the site's changes with later stamps came after it had this note
 
     @property
-    def identity(self) -> tuple[object, ...]:
-        """The same in every note of the change."""
-        return self.time_us, self.kind, self.name, self.lines
+    def identity(self) -> int:
+        """The same in every note of the change. After a leap, two pasts can share a stamp."""
+        words = self.time_us, self.kind, self.name, self.lines
+        return int.from_bytes(_short(*words)) if self.time_us else self.sealed_id
+
+    @property
+    def ids(self) -> tuple[int, ...]:
+        """All by which a site knows a settled change. Later notes point to its stamp."""
+        return self.time_us, self.identity, self.sealed_id
 
     @property
     def saved_us(self) -> int:
@@ -76,8 +82,8 @@ class Change(Struct, frozen=True, array_like=True):
         return self.lines in (_short(op, self.day, NO_LINES) for op in ("add", "replace"))
 
     def is_among(self, ids: Collection[int]) -> bool:
-        """Given the stamps and `sealed_id`s of some changes. A deletion's note always counts."""
-        return self.kind != "deletion" and (self.time_us or self.sealed_id) in ids
+        """Given the `ids` of some changes. A deletion's note always counts."""
+        return self.kind != "deletion" and self.identity in ids
 
     def sealed(self, cipher: AESSIV) -> bytes:
         """The same note always gives the same bytes."""
@@ -304,22 +310,36 @@ def keys_of(ledger: Ledger) -> set[bytes]:
     return {key_of(ledger.dataset.name, each) for each in (ledger.dataset.id, *ledger.former_ids)}
 
 
-def not_held(ledgers: Iterable[Ledger], notes: Iterable[Change], own_us: int = 0) -> list[Change]:
-    """Those that are not in the site's own past, in which they would have the same stamps.
+def not_held(ledgers: Iterable[Ledger], notes: Sequence[Change], own_us: int = 0) -> list[Change]:
+    """Those that are not in the site's own past, in which they have the same stamps and ids.
 
     That past has all up to `own_us`, even if it has forgotten their receipts.
     """
-    stamps, forgotten_us = set[int](), dict[bytes, int]()
-    for ledger in ledgers:
-        stamps.update(stamps_of(ledger))
+    stamps, held, forgotten_us = set(map(by_time, notes)), set[object](), dict[bytes, int]()
+    for ledger in ledgers if notes else ():
+        held.update(_held(ledger, stamps))
         if len(ledger.receipts) >= KEPT_RECEIPTS:
             oldest_us = next(iter(ledger.receipts.values())).time_us
             forgotten_us |= dict.fromkeys(keys_of(ledger), min(oldest_us, own_us))
 
-    def is_forgotten(note: Change) -> bool:
-        return note.kind in ("load", "batch") and note.time_us < forgotten_us.get(note.dataset, 0)
-
     def is_held(note: Change) -> bool:
-        return note.kind != "deletion" and (note.time_us in stamps or is_forgotten(note))
+        saves_rows = note.kind in ("load", "batch")
+        is_forgotten = saves_rows and note.time_us < forgotten_us.get(note.dataset, 0)
+        return is_forgotten or (note.time_us, note.kind, note.name * saves_rows) in held
 
     return [each for each in notes if not is_held(each)]
+
+
+def _held(ledger: Ledger, stamps: set[int]) -> Iterator[tuple[int, Kind, str]]:
+    """A load that was corrected has only its receipts left, which do not say if it had an id."""
+    loads = [(e.time_us, e.id) for e in ledger.committed.values() if e.time_us in stamps]
+    for receipt in (each for each in ledger.receipts.values() if each.time_us in stamps):
+        if receipt.load:
+            loads.append((receipt.time_us, receipt.load))
+        else:
+            yield receipt.time_us, "batch", shortened(receipt.batch_id)
+    for time_us, name in loads:
+        yield from ((time_us, "load", each) for each in ("", shortened(name)))
+    yield from ((bar.time_us, "readmission", "") for bar in ledger.bars if bar.from_day)
+    for each in ledger.quarantines:
+        yield from ((us, "quarantine", "") for us in (each.from_us, each.until_us) if us)

@@ -36,12 +36,13 @@ async def _owed(site: SiteServices, notes: list[Change]) -> Owed:
     today = expiry.day_of((await site.host.clock.read()).least_us)
     (ledgers, keys), settled = _datasets(site), site.state.recovery.all_settled()
     notes = [*notes, *changes.deletions_of(site.rows.store.state)]
-    lost = changes.not_held(ledgers.values(), (e for e in notes if not e.is_among(settled)))
+    lost = changes.not_held(ledgers.values(), [e for e in notes if not e.is_among(settled)])
     placed = _placed(lost, keys, {changes.hash_of_name(name): name for name in ledgers})
+    open_us = {loss.found_us for loss in site.state.history.losses if not loss.settlement}
     unplaced, dues = placed.pop("", []), {}
     for name, own in sorted(placed.items()):
-        erasures = lost_erasures.owed(site, name).notes
-        recovering = Recovering(site.back_since_us(), today, settled, erasures)
+        erasures = list(lost_erasures.as_last_made(site, name).values())
+        recovering = Recovering(site.back_since_us(), today, settled, erasures, open_us)
         dues[name] = await site.host.io(stand_ins.missing, ledgers[name], own, recovering)
     return Owed({name: each for name, each in dues.items() if each}, unplaced)
 
@@ -106,7 +107,9 @@ async def listing(site: SiteServices, with_rows: bool, with_erasures: bool) -> L
     details: dict[Note, str] = {}
     causes = []
     for name in sorted({*owed.dues, *erasures}):
-        lost = list(erasures.get(name, ())) if with_erasures else []
+        first_made = {last: n for n, last in lost_erasures.as_last_made(site, name).items()}
+        lost = [last for last, n in first_made.items() if n in erasures.get(name, ())]
+        lost = lost if with_erasures else []
         named = set(map(by_time, lost))
         dues = [
             due
@@ -118,7 +121,7 @@ async def listing(site: SiteServices, with_rows: bool, with_erasures: bool) -> L
         words, left = [], deque(lost)
         for step in islice(steps, STEPS):
             if isinstance(step, Note):
-                details[left.popleft()] = " (with --purged)" * (step.time_us in purged)
+                details[first_made[left.popleft()]] = " (with --purged)" * (step.time_us in purged)
             else:
                 place = [f"before {left[0].kind} {left[0].id}"] if left else []
                 place = place or [f"after {each.kind} {each.id}" for each in lost[-1:]]

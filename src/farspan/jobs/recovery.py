@@ -15,7 +15,7 @@ from farspan.jobs.history import Told
 from farspan.rows.api import Dataset, Quarantine
 from farspan.transport.api import Method
 
-KEPT_IDS = 32 * NOTED  # two for each note that a witness keeps
+KEPT_IDS = 40 * NOTED  # enough for all notes that a witness keeps, and few enough to tell it
 
 
 class Standing(Struct, frozen=True):
@@ -50,8 +50,7 @@ class Recovery(Struct):
     unquarantined: dict[str, list[Quarantine]] = {}  # likewise
     listed: list[Listed] = []
     lost_changes: list[Change] = []  # that other sites or later backups know of
-    # Of the changes that earlier losses repeated or gave up: their stamps, and `sealed_id`s.
-    settled_ids: list[int] = []
+    settled_ids: list[int] = []  # of the changes that earlier losses repeated or gave up
     settled_changes: list[Change] = []  # the same, of release 0.11.0
     later_datasets: list[Dataset] = []  # that later backups have, and the restored one lacks
 
@@ -60,7 +59,7 @@ class Recovery(Struct):
         self._settle_changes(settled)
 
     def all_settled(self) -> set[int]:
-        return {*self.settled_ids, *(each.time_us for each in self.settled_changes)} - {0}
+        return set(self.settled_ids).union(*(each.ids for each in self.settled_changes)) - {0}
 
     def settle_ids(self, ids: Iterable[int]) -> None:
         """One that drops out is only asked for again, should a site still have its note."""
@@ -105,8 +104,8 @@ class Recovery(Struct):
             else:
                 self.unfiled = list(dict.fromkeys(chain(self.unfiled, *lists)))
         if ids:
-            pairs = sorted((each.time_us, each.sealed_id) for each in self.lost_changes)
-            self.settle_ids(filter(None, chain(*pairs)))
+            oldest_first = sorted(each.ids for each in self.lost_changes)
+            self.settle_ids(filter(None, chain(*oldest_first)))
         else:
             self._settle_changes(self.lost_changes)
         self.owed, self.witnesses, self.lost_changes = kept, {}, []

@@ -30,6 +30,7 @@ class Recovering(NamedTuple):
     today: date  # the earliest that it can be
     known_us: Collection[int] = ()  # the stamps of the changes that earlier losses have settled
     erasures: Sequence[Note] = ()  # that the dataset owes, with its readmissions
+    open_us: Collection[int] = ()  # when each of its unsettled losses was found
 
 
 class Due(NamedTuple):
@@ -57,25 +58,25 @@ def missing(ledger: Ledger, lost: Iterable[Change], site: Recovering) -> list[Du
 def _distinct(notes: Iterable[Change]) -> list[Change]:
     """One note of each change, oldest first. A site may have told it in several forms."""
     found: dict[object, Change] = {}
-    for note in sorted(notes, key=lambda each: (not each.named, not each.replayed)):
+    for note in sorted(notes, key=lambda each: (not each.named, not each.loss_us)):
         first = found.setdefault(note.identity, note)
         if note.arrived_us < first.arrived_us:
             found[note.identity] = replace(first, arrived_us=note.arrived_us)
     return sorted(found.values(), key=by_time)
 
 
-def _originals(lost: list[Change]) -> list[Change]:
+def _originals(lost: list[Change], open_us: Collection[int]) -> list[Change]:
     """Without the repeats from a recovery that was lost before it ended."""
     found, seen, last = [], set[object](), dict[object, object]()
-    for each in lost:
+    for each in sorted(lost, key=lambda each: each.loss_us in open_us):
         is_quarantine = each.kind == "quarantine"
         effect = each.lines, bool(each.full_since_us), each.purged, is_quarantine and each.name
         by_id = (each.name or not each.named) and last.get(_id(each)) == effect
-        if not (by_id or (each.replayed and effect in seen)):
+        if not (by_id or (each.loss_us in open_us and effect in seen)):
             found.append(each)
             last[_id(each)] = effect
         seen.add(effect)
-    return found
+    return sorted(found, key=by_time)
 
 
 def _id(change: Change) -> tuple[str, str | bytes]:
@@ -88,7 +89,7 @@ class _Judge:
         self._ledger, self._all_lost, self._site = ledger, lost, site
         self._left_out = LeftOut(ledger.bars, site.erasures)
         self._erased = sum(bar.keys for bar in ledger.bars if not bar.from_day)
-        originals = _originals(lost)
+        originals = _originals(lost, site.open_us)
         self._lost = defaultdict[object, list[Change]](list)  # by day, or else by kind
         last = {_id(each): each for each in originals}
         for each in (each for each in originals if last[_id(each)] is each):
@@ -116,6 +117,9 @@ class _Judge:
                 self._exports[each.day] += [each] * bool(
                     each.full_since_us and each.lines not in lines
                 )
+        self._stamps = {0, *changes.stamps_of(ledger)}
+        roots = (each for each in lost if each.named and each.after_us in self._stamps)
+        self._forks_us = {each.kind: each.after_us for each in roots}  # the last in both pasts
         self._used = set[object]()  # an addition stands in for only one
         self._options = _options(self._own, originals, site.back_us)
 
@@ -187,7 +191,7 @@ class _Judge:
 
     def unnoted(self, first_day: date) -> Iterator[Due]:
         """The changes that a note points to, and of which the site has no note."""
-        known = {*changes.stamps_of(self._ledger), *map(by_time, self._all_lost), 0}
+        known = self._stamps.union(map(by_time, self._all_lost))
         tallies = {(own.kind, own.tally) for own in self._own}
         matched_us = {e.kind: e.time_us for e in self._all_lost if (e.kind, e.tally) in tallies}
         whole = [own for own in chain(*self._exports.values()) if own.history or not own.day]
@@ -214,8 +218,10 @@ class _Judge:
     def _repeats(self, own: Change, lost: Change) -> bool:
         if own.identity in self._used or (lost.full_since_us and not own.full_since_us):
             return False
-        if not self._is_new(own, lost):
-            return bool(own.name) and (own.name, own.lines) == (lost.name, lost.lines)
+        if not self._is_new(own, lost):  # the lost one may be its repeat, after an earlier loss
+            fork_us = self._forks_us.get(own.kind, FOREVER_US)
+            is_original = lost.loss_us > 0 and own.time_us > fork_us
+            return own.lines == lost.lines and (is_original or own.name == lost.name != "")
         if own.lines == lost.lines:
             return self._left_out.is_alike(own, lost)
         if (_id(own), own.lines) in self._lost_lines:  # those that the lost one corrected

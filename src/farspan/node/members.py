@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
+from farspan.border.other_half import find_gateway
 from farspan.errors import NotFound, Refused
 from farspan.node.api import AddNode, Drain, MemberStatus, Removal
 from farspan.sitelog.host import Host
@@ -27,7 +28,7 @@ class Members:
         outdate_copies: Callable[[], Awaitable[None]],
     ) -> None:
         self._outdate_copies = outdate_copies
-        self._log = host.log
+        self._host, self._log = host, host.log
         self._needed_for = needed_for
         host.api.route("GET", "/v1/nodes", ANY_CLIENT, self._list)
         host.api.route("PUT", "/v1/nodes/{node}", "admin", self._add)
@@ -90,6 +91,12 @@ class Members:
         return await self._done(request, f"removed node {node}")
 
     async def _recover(self, request: web.Request) -> web.Response:
+        if not self._log.leader and (found := await find_gateway(self._host)):
+            raise Refused(
+                f"site {found[0]} reaches node {found[1]}, which leads this site, so the missing "
+                "keepers are only cut off, and a recovery would split the site; mend the network, "
+                "or stop those nodes for good"
+            )
         await self._log.recover()
         return await self._done(request, "recovered the site log")
 
