@@ -19,7 +19,7 @@ from farspan.algorithm.matrix import Matrix
 from farspan.arrays import Array
 from farspan.concurrency import both, together
 from farspan.dataflow.parts import Parts
-from farspan.dataflow.site import Arrays, Site, whole
+from farspan.dataflow.site import Arrays, Site, bytes_of, whole
 from farspan.kernels import products
 from farspan.kernels.crowded import SHARING_ROWS
 from farspan.kernels.dense import weighted_sum
@@ -177,6 +177,7 @@ class Forward:
         """Make this node's missing parts. If a disk damages one on the way, it stays missing."""
         site, layout = self.site, self.layout
         ranges = self._ranges(sum(reader.item_bytes for reader in readers.values()))
+        row_bytes = sum(bytes_of(reader.start(1)) for reader in readers.values())
         missing = {results: set(results.missing()) for results in readers}
         shards = sorted(set[int]().union(*missing.values()))
 
@@ -228,7 +229,8 @@ class Forward:
 
             read_bytes = sum(self._read_bytes(shard, strips) for shard in shards)
             groups = self._groups(shards, sum(rows.values()), read_bytes)
-            await site.each(groups, one, site.fitting(read_bytes // max(len(groups), 1)))
+            held_bytes = read_bytes + row_bytes * sum(rows.values())
+            await site.each(groups, one, site.fitting(held_bytes // max(len(groups), 1)))
 
         adds, counts = await both(collect(ranges[0]), site.each(shards, count_rows))
         rows = dict(zip(shards, counts, strict=True))

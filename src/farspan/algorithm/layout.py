@@ -17,6 +17,7 @@ _WIDEST_STRIP = 2**14  # that the kernels take
 _MANY_STRIPS, _USUAL_STRIPS = 96, 32
 _FEWEST_STRIPS, _FEW_COLUMNS = (8, 2), 2**13  # under that many columns, and from there on
 _NARROWEST_BAND, _WIDEST_BAND, _USUAL_BANDS = 2**14, 2**16, 8
+_PIECE_VALUES, _LEAST_PIECE_ROWS = 2**20, 2**12  # with fewer rows, a Gram matrix's term dominates
 _SMALL_JOB_VALUES = 2**23
 _EASY_EIGENPROBLEM, _MOST_BLOCKS = 1024, 8
 _DEEPEST_BASIS = 3200  # unless three blocks are more; it bounds the coordinator's memory
@@ -165,6 +166,11 @@ class Layout:
     def span(self, strip: int) -> slice:
         """A strip's columns."""
         return slice(strip * self.strip_width, strip * self.strip_width + self.items(strip))
+
+    @property
+    def piece_rows(self) -> int:
+        """About the most rows whose scores one task of a private job works on."""
+        return max(_LEAST_PIECE_ROWS, _PIECE_VALUES // self.width)
 
     @property
     def band_width(self) -> int:

@@ -21,6 +21,7 @@ from farspan.concurrency import together
 from farspan.dataflow.blocks import Block, Deferred, gram_rows, parts_of, stored
 from farspan.dataflow.messages import Split
 from farspan.dataflow.parts import Parts, total
+from farspan.dataflow.pieces import Pieces
 from farspan.dataflow.remade import Remade
 from farspan.dataflow.site import Arrays, Site
 from farspan.kernels import products
@@ -33,6 +34,7 @@ from farspan.sums.strips import StripCode
 
 _VALUES_PER_CALL = 2**21  # of a product; a call costs about as much as that many
 _ROWS_ROUNDED_TOGETHER = 4096  # at least, where a shard has them
+_MIXING_ARRAYS = 3  # as large as a shard's scores, that a task holds while it mixes and rounds them
 _LARGEST_TERM = 4  # in entries; a coarser grid would magnify one row's effect on a product
 _HEADROOM_BITS = 4  # in a sum; an uncentred column is up to sqrt(OFF_CENTRE + 1) times as long
 
@@ -82,6 +84,8 @@ class Rows:
         self.count = count
         self.shard_holders = matrix.raw.holders
         self._shard_rows = count // len(self.shard_holders)  # on average
+        # An open job's sums of floats are cut by shard, so other pieces would change their bits.
+        self.pieces = Pieces(1 + self._shard_rows // layout.piece_rows * job.is_private)
         self.code = StripCode(columns.item_scale, layout.exact_type)
         self.float_type = np.float64 if layout.textbook else np.float32
         self.matrix = matrix
@@ -193,11 +197,14 @@ class Rows:
             return self._forward.scoring(width, dtype, part)
 
         scores = self._forward.parts(f"scores of {name}", self.shard_holders, reader, waits)
-        return Directions(Block(width, strip_of), stored(scores, width))
+        return Directions(Block(width, strip_of), self._by_piece(scores, width))
 
     def looped(self, name: str, width: int, loop: Loop) -> Block:
         """Some numbers for each row, from its entries. It may share the next product's read."""
-        return stored(self._forward.looped(name, self.shard_holders, loop), width)
+        return self._by_piece(self._forward.looped(name, self.shard_holders, loop), width)
+
+    def _by_piece(self, parts: Parts, width: int) -> Block:
+        return stored(parts, width) if self.pieces.each == 1 else self.pieces.stored(parts, width)
 
     def scores_of(self, name: str, w: Block, precise: bool = False) -> Block:
         """The scores of cached strips just as they are, in float64 if `precise`."""
@@ -339,7 +346,8 @@ class Rows:
             forget()
             operands.drop()
 
-        operands = Parts(site, f"operands of {name}", self.shard_holders, of_shard)
+        task_bytes = 3 * planes * width * self._shard_rows
+        operands = Parts(site, f"operands of {name}", self.shard_holders, of_shard, task_bytes)
         run = max(1, _VALUES_PER_CALL // (layout.strip_width * width))
         add = partial(_added, layout, planes * width, np.int64)
         gather, forget = self._transposed.sums(name, operands, unpacked, steps, run, add, True)
@@ -372,7 +380,8 @@ class Rows:
             forget()
             operands.drop()
 
-        operands = Parts(site, f"operands of {name}", self.shard_holders, round_scores)
+        task_bytes = _MIXING_ARRAYS * 4 * z.width * self._shard_rows
+        operands = Parts(site, f"operands of {name}", self.shard_holders, round_scores, task_bytes)
         run = max(1, _VALUES_PER_CALL // (self.layout.strip_width * z.width))
         add = partial(_added, self.layout, z.width, _integer_type(dtype))
         part, forget = self._transposed.sums(name, operands, unpacked, steps, run, add)

@@ -4,10 +4,12 @@ A part is fetched in its compact form, and expanded only on the thread that uses
 holds few expanded parts, however many tasks wait.
 """
 
+import hashlib
 import threading
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from itertools import accumulate, count
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, NoReturn
 
 import numpy as np
 
@@ -15,6 +17,7 @@ from farspan.arrays import Array
 from farspan.dataflow.parts import Parts
 from farspan.dataflow.remade import Remade, Work
 from farspan.dataflow.site import Arrays, Site
+from farspan.errors import Unavailable
 from farspan.kernels.jit import small_zeros
 from farspan.kernels.matmul import add_inner, add_product
 from farspan.kernels.short_matmul import MOST_TERMS, add_short_product
@@ -26,6 +29,7 @@ Arithmetic = Literal["int16", "plain", "float64"]
 """Of a mix. "plain" is the parts' own type; "int16" is faster, and exact to about 3e-4."""
 
 _SHORT_FROM = 32  # columns; narrower products are bound by memory
+_LARGE_MIX = 2**21  # values
 
 
 class Block(NamedTuple):
@@ -116,6 +120,35 @@ def mixed(blocks: Sequence[Block], mix: Array | Mix, arithmetic: Arithmetic = "p
         return lambda: combine(parts, mix() if isinstance(mix, Mix) else mix, arithmetic)
 
     return Block(mix.width if isinstance(mix, Mix) else mix.shape[1], part)
+
+
+def mixed_from_cache(site: Site, blocks: Sequence[Block], mix: Array) -> Block:
+    """`mixed`, for blocks of float32 and a mix that cannot be made again.
+
+    A job keeps every round's work, so a large mix goes into the cache, which may move it to disk.
+    """
+    if mix.size <= _LARGE_MIX:
+        return mixed(blocks, mix.astype(np.float32))
+
+    def named(mix: Array) -> tuple[str, Array]:
+        own = np.ascontiguousarray(mix, np.float32)
+        return f"mix {own.shape} {hashlib.sha256(own.data).hexdigest()}", own
+
+    async def keep(mix: Array) -> str:
+        name, own = await site.compute(named, mix)
+        await site.keep(name, 0, [own], bulk=True)
+        return name
+
+    async def lost() -> NoReturn:
+        raise Unavailable(f"node {site.node} has lost a scratch file that only a replay can make")
+
+    async def part(unit: int) -> Deferred:
+        parts = await parts_of(blocks, unit)
+        (own,) = await site.cached(await site.shared.run(key, lost), 0) or await lost()
+        return lambda: combine(parts, own)
+
+    site.shared.start(key := object(), partial(keep, mix))
+    return Block(mix.shape[1], part)
 
 
 def combine(parts: Sequence[Deferred], mix: Array, arithmetic: Arithmetic = "plain") -> Array:

@@ -28,7 +28,7 @@ from farspan.failpoints import failpoint
 from farspan.runtime.claims import Claims
 from farspan.runtime.footer import read_footer, write_footer
 from farspan.runtime.memory import Memory
-from farspan.runtime.spill import SLICED_BLOCK_BYTES, WHOLE_BLOCK_BYTES, Damaged, File, Spill
+from farspan.runtime.spill import SLICED_BLOCK_BYTES, Damaged, File, Spill
 
 Args = TypeVarTuple("Args")
 T = TypeVar("T")
@@ -325,8 +325,7 @@ class Scratch:
     def _write(self, arrays: Arrays, bulk: bool) -> _Written:
         self._reserve.spare()
         file = self.files.create(named=bulk and self._lasting is not None)
-        block_bytes = SLICED_BLOCK_BYTES if bulk else WHOLE_BLOCK_BYTES
-        on_disk = self.files.write(list(filter(_is_large, arrays)), block_bytes, file)
+        on_disk = self.files.write(list(filter(_is_large, arrays)), SLICED_BLOCK_BYTES, file)
         # A small array is copied, since it may be a view of a large one.
         stored: Stored = [on_disk.pop(0) if _is_large(a) else a.copy() for a in arrays]
         return _Written(file, stored, time.monotonic())

@@ -7,7 +7,7 @@ import numpy as np
 from farspan.algorithm.privacy.strips import Strips
 from farspan.algorithm.probes import random_bytes
 from farspan.arrays import Array, reciprocal
-from farspan.dataflow.blocks import Block, Deferred, inner, mapped, mixed
+from farspan.dataflow.blocks import Block, Deferred, inner, mapped, mixed_from_cache
 from farspan.kernels.cholesky import orthonormal
 from farspan.kernels.dense import column_squares, picked
 
@@ -83,8 +83,9 @@ class Basis(NamedTuple):
         """The rows' scores on them."""
         return self._mixed(self.scores)
 
-    def __matmul__(self, mix: Array) -> "Basis":
-        return self._replace(mix=self.mix @ mix)
+    async def times(self, mix: Array) -> "Basis":
+        """Those mixes of the directions."""
+        return self._replace(mix=await self.strips.site.compute(np.matmul, self.mix, mix))
 
     def columns(self, first: int, stop: int | None = None) -> "Basis":
         """Some of the directions."""
@@ -96,7 +97,8 @@ class Basis(NamedTuple):
         def term(_: int, other: Array, *parts: Array) -> Array:
             return np.vstack([inner(each, other.astype(np.float32, copy=False)) for each in parts])
 
-        return np.asarray(self.mix.T @ await self.strips.sum(term, other, *self.lines))
+        overlaps = await self.strips.sum(term, other, *self.lines)
+        return np.asarray(await self.strips.site.compute(np.matmul, self.mix.T, overlaps))
 
     async def extended(self, new: Block, fine: bool) -> tuple["Basis", Array]:
         """With what the `new` directions add, which takes a read. Also which of them add anything.
@@ -125,7 +127,7 @@ class Basis(NamedTuple):
                 block.drop([strip])
             return part
 
-        w, z = strips.kept(self.w), strips.kept(self.z, strips.rows.shard_holders)
+        w, z = strips.kept(self.w), strips.kept_by_row(self.z)
         await strips.made(w._replace(part=in_place), scores=z)
         self.drop()
         return Basis(strips, (w,), (z,), np.eye(self.width))
@@ -147,7 +149,7 @@ class Basis(NamedTuple):
         rounded, scores = strips.multiplied(level, False)
         mix, is_new = await self._with(rounded, 1 / _MOST_MAGNIFIED)
         if is_new.all() and np.square(mix[-len(places) :]).sum(axis=0).max() < _MOST_MAGNIFIED:
-            return self._beside(rounded, scores, mix), kept
+            return await strips.site.compute(self._beside, rounded, scores, mix), kept
         rounded.drop()
         return None
 
@@ -156,13 +158,15 @@ class Basis(NamedTuple):
         mix, kept = await self._with(new, _NEW)
         if not kept.any():
             return self, kept
-        rounded, scores = self.strips.multiplied(mixed([*self.lines, new], mix), fine)
+        outside = mixed_from_cache(self.strips.site, [*self.lines, new], mix)
+        rounded, scores = self.strips.multiplied(outside, fine)
         mix, kept[kept] = await self._with(rounded, _STILL_NEW)
-        return self._beside(rounded, scores, mix), kept
+        return await self.strips.site.compute(self._beside, rounded, scores, mix), kept
 
     def _beside(self, rounded: Block, scores: Block, mix: Array) -> "Basis":
-        mix = np.hstack([np.pad(self.mix, ((0, rounded.width), (0, 0))), mix])
-        return Basis(self.strips, (*self.lines, rounded), (*self.scores, scores), mix)
+        both = np.zeros((len(mix), self.width + mix.shape[1]))
+        both[: len(self.mix), : self.width], both[:, self.width :] = self.mix, mix
+        return Basis(self.strips, (*self.lines, rounded), (*self.scores, scores), both)
 
     async def _with(self, new: Block, least: float) -> tuple[Array, Array]:
         """The mix of [lines, new] that is orthonormal and outside the directions."""
@@ -180,8 +184,8 @@ class Basis(NamedTuple):
 
     def _mixed(self, blocks: tuple[Block, ...]) -> Block:
         """A mix that only picks and scales columns takes no product."""
-        places, columns = np.nonzero(self.mix.T)[::-1]
-        if len(blocks) > 1 or not np.array_equal(columns, np.arange(self.width)):
-            return mixed(blocks, self.mix)
+        if len(blocks) > 1 or ((filled := self.mix != 0).sum(axis=0) != 1).any():
+            return mixed_from_cache(self.strips.site, blocks, self.mix)
+        places, columns = np.nonzero(filled.T)[::-1]
         factors = self.mix[places, columns].astype(np.float32)
         return mapped(self.width, lambda _, own: picked(own, places, factors), *blocks)

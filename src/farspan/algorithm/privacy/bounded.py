@@ -138,23 +138,28 @@ def squares(site: Site, name: str, shards: list[int], vectors: Block, bound: flo
     For a vector v, the packed part has the length |v| ** 2 / sqrt(2).
     """
     step, most = math.ldexp(bound, -_SCORE_BITS), math.ldexp(1.0, _SCORE_BITS)
-    places = np.tril_indices(vectors.width)
-    scales = np.where(places[0] == places[1], math.sqrt(2), 1.0)[:, None]
+    shape = vectors.width * (vectors.width + 1) // 2, 1
+
+    def scales(_: int) -> Array:
+        """They are made anew, since a job keeps every round's sums, and these grow as k squared."""
+        own = np.ones(shape)
+        own[np.arange(1, vectors.width + 1).cumsum() - 1] = math.sqrt(2)
+        return own
 
     def of_shard(a: Array) -> Array:
         a, _ = integers(a, 1 / step, most, np.int16)
-        return np.asarray(outer_sum(a, a)[places][:, None])
+        return np.asarray(outer_sum(a, a)[np.tri(vectors.width, dtype=bool)][:, None])
 
     longest = bound * bound / 2**0.5
-    own = _small(site, name, shards, [vectors], of_shard, scales.shape, step * step, longest)
-    return own._replace(scales=lambda _: scales)
+    own = _small(site, name, shards, [vectors], of_shard, shape, step * step, longest)
+    return own._replace(scales=scales)
 
 
 def triangle(packed: Array) -> Array:
     """The symmetric matrix of a released `squares`. Its diagonal has twice the noise's variance."""
     matrix = np.zeros((size := math.isqrt(2 * len(packed)), size))
-    places = np.tril_indices(size)
-    matrix[places] = matrix.T[places] = packed[:, 0]
+    lower = np.tri(size, dtype=bool)
+    matrix[lower] = matrix.T[lower] = packed[:, 0]
     return matrix
 
 
@@ -325,16 +330,22 @@ class Lines:
         def rounded(make: Deferred, sizes: Deferred) -> Narrow:
             return _directions(make(), cap / self.reach(sizes(), breadth, least, LOWEST), fine)
 
+        async def of_piece(piece: int) -> Narrow:
+            return await site.compute(
+                rounded, await scores.part(piece), await self.sizes.part(piece)
+            )
+
         async def of_shard(shard: int) -> Arrays:
-            inputs = await scores.part(shard), await self.sizes.part(shard)
-            return await site.compute(rounded, *inputs)
+            own = [await of_piece(piece) for piece in rows.pieces.units([shard])]
+            return own[0] if len(own) == 1 else await site.compute(_stacked, own)
 
         def counted(z: Narrow, sizes: Deferred) -> Array:
             parts = row_lengths(own := products.widen(z)) * sizes()[:, _USUAL]
             return times(own, _factors(parts, cap)) if self.cuts else own
 
-        async def effective(shard: int) -> Deferred:
-            return partial(counted, Narrow(*await whole(shard)), await self.sizes.part(shard))
+        async def effective(piece: int) -> Deferred:
+            z = Narrow(*await rows.pieces.read(whole, piece))
+            return partial(counted, z, await self.sizes.part(piece))
 
         def units(strip: int) -> Array:
             """How many of the sum's units the product's 1 stands for, in each item's line.
@@ -357,7 +368,8 @@ class Lines:
             whole.drop()
             product.drop()
 
-        whole = Parts(site, f"capped {name}", rows.shard_holders, of_shard)
+        task_bytes = 2 * (1 + fine) * width * rows.count // len(rows.shard_holders)
+        whole = Parts(site, f"capped {name}", rows.shard_holders, of_shard, task_bytes)
         product = rows.exact_loadings(name, whole, width, 1 + fine, lambda s: units(s) * unit)
         sums = Sum(part, width, scales, unit, cap * math.sqrt(breadth), cap)
         return sums, Block(width, effective, drop)
@@ -373,6 +385,10 @@ def _directions(z: Array, most: Array, fine: bool) -> Narrow:
     values, rounded = integers(z, factors, _FINE_LENGTH, np.int16)
     scale = _HAIR * np.fmin(lengths, most) * reciprocal(rounded)
     return Narrow(values if fine else values.astype(np.int8), scale)
+
+
+def _stacked(pieces: list[Narrow]) -> Arrays:
+    return [np.concatenate(arrays) for arrays in zip(*pieces, strict=True)]
 
 
 def _added(parts: list[Array], shape: tuple[int, ...]) -> Array:
@@ -400,5 +416,5 @@ def _small(
         return partial(np.asarray, await summed())
 
     terms = mapped(0, lambda _, *parts: work(*parts).astype(np.float64), *blocks)
-    summed = total(site, name, shards, terms.part, limbs=1)
+    summed = total(site, name, shards, terms.part, limbs=1, values=math.prod(shape))
     return Sum(part, shape[1], lambda _: np.ones((shape[0], 1)), unit, bound)

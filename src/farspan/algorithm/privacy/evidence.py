@@ -12,7 +12,7 @@ from farspan.algorithm.privacy import denoise
 from farspan.algorithm.privacy.strips import Strips
 from farspan.algorithm.privacy.sums import Loadings
 from farspan.arrays import Array
-from farspan.dataflow.blocks import Block, mapped, mixed
+from farspan.dataflow.blocks import Block, mapped, mixed_from_cache
 
 
 class Evidence:
@@ -28,7 +28,7 @@ class Evidence:
         share = 1 / (1 + np.square(noise / self._noise))  # of the new pass, by its precision
         mixes = [(1 - share) * self._turn * sizes for _ in old]
         mix = np.vstack([*mixes, np.eye(lines.width) * share / counted])
-        both = strips.kept(mixed([*old, lines], mix))
+        both = strips.kept(mixed_from_cache(strips.site, [*old, lines], mix))
         await strips.made(both)
         self.drop()
         self._lines, self._turn, self.sizes = [both], np.diag(1 / sizes), sizes

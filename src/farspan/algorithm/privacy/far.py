@@ -59,7 +59,9 @@ async def far_rows(snapshot: BoundedSnapshot, strips: Strips, w: Block, values: 
             excess = (np.square(lengths / strips.survey.row_bound) - 1).clip(0)
             return np.asarray(np.minimum(squares * excess, enough) / enough)
 
-        parts = mapped(1, lost, squares, sizes_of(snapshot.centred.matrix, 0, 1))
+        parts = mapped(
+            1, lost, squares, strips.rows.pieces.of(sizes_of(snapshot.centred.matrix, 0, 1))
+        )
         most, spent, pool = min(MOST_MU_SQUARED / outlet.breadth, outlet.left / 2), 0.0, Pool()
         if is_quiet and outlet.left < _AMPLE:  # which keeps some extra budget for trends
             most = min(most, _SHARE * outlet.usual)

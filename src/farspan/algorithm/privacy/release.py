@@ -100,7 +100,8 @@ class Released(NamedTuple):
     part: Callable[[int], Awaitable[Deferred]]
     variances: Callable[[int], Array]  # of the noise on each line's values, as a column
     deviation: float  # about that of the noise, in a line whose scale is 1
-    share: Callable[[], Awaitable[Array]]  # of a sum in one part: this site's, as all may know it
+    # From the total of a sum in one part: this site's share, as all may know it.
+    share: Callable[[], Awaitable[Callable[[Array], Array]]]
     drop: Callable[[], None]  # frees the cached copies of its messages
 
 
@@ -295,12 +296,14 @@ class Outlet:
             return await site.compute(wire.answer, part, messages, await wire.bits(part))
 
         async def total(part: int) -> Deferred:
-            return partial(wire.decode, await down.read(part), wire.answer_steps(part))
+            message = await down.read(part)
+            return lambda: wire.decode(message, wire.answer_steps(part))
 
-        async def share() -> Array:
+        async def share() -> Callable[[Array], Array]:
             if masked:
-                return np.asarray((await total(0))() / len(site.sites))
-            return wire.decode(await sent.read(0, site.name), wire.steps(0))
+                return lambda total: np.asarray(total / len(site.sites))
+            message = await sent.read(0, site.name)
+            return lambda _: wire.decode(message, wire.steps(0))
 
         def drop() -> None:
             sent.drop()
@@ -327,13 +330,17 @@ class Outlet:
         """Small sums with their exposures, which cross together. None may rest on another."""
 
         async def total(released: Released) -> Total:
-            values = await self.site.compute(await released.part(0))
-            return Total(values, math.sqrt(released.variances(0)[0, 0]), await released.share())
+            def decode() -> Total:
+                deviation = math.sqrt(released.variances(0)[0, 0])
+                return Total(values := make(), deviation, share(values))
+
+            make, share = await released.part(0), await released.share()
+            return await self.site.compute(decode)
 
         sent = [await self.release(kind, sums, exposure, None, masked) for sums, exposure in each]
         await self.abreast.give_way()
         totals = await together(map(total, sent))
-        self.follow(*(own.values for own in totals))
+        await self.site.compute(self.follow, *(own.values for own in totals))
         return totals
 
 

@@ -158,29 +158,30 @@ class Rounds:
         weights = np.where(np.arange(frame.width) < k, 1, _SPARE_WEIGHT)
         # The pass is of scores of like size. Eigenvectors would give it this much of themselves.
         expected = np.diag(weights * np.sqrt(self.values * strips.n))
-        z = self._led((frame @ np.diag(weights * np.sqrt(strips.n / self.values))).z)
+        z = self._led((await frame.times(np.diag(weights * np.sqrt(strips.n / self.values)))).z)
+        likely = (await frame.times(expected)).w
         if not strips.job.layout.small:
             self.sums.slack = max(_SLACK * min(miss, _MOST_MISS), strips.job.settings.loss / 3)
         how = (
             exposure,
             min(self._above(exposure), 1 if self.is_loud else _MOST_ABOVE),
-            (frame @ expected).w,
+            likely,
             strips.n * float(self.values[:k].mean()),
             m * (miss < _MOST_MISS),
         )
         sent = await self.sums.loadings(z, *how)
         inside, self._few = await frame.inner(sent.rest), sent.rows
         sent.rest.drop()
-        outside = strips.kept_if_room(added(sent.rest, (frame @ -inside).w))
-        steps = await denoise.moves(strips, outside, sent.deviations, (frame @ expected).w)
+        outside = strips.kept_if_room(added(sent.rest, (await frame.times(-inside)).w))
+        steps = await denoise.moves(strips, outside, sent.deviations, likely)
 
         scouts, others = [], [*self._rivals.items] * (not self.is_loud)
         if frame.width > m:
-            stayed = frame.columns(m) @ ((inside + expected)[m:, m:] / 2)
+            stayed = await frame.columns(m).times((inside[m:, m:] + expected[m:, m:]) / 2)
             scouts.append(added(columns(steps, m, frame.width), stayed.w))
         is_dear = MAX_PRIVACY_COST < self._miss < 1  # a night whose parent was
         if (is_dear or self.count + 1 >= _GUIDED_FROM[self.is_loud]) and miss > _NOISY:
-            whole = added(columns(outside, 0, m), (frame @ (inside + expected)[:, :m]).w)
+            whole = added(columns(outside, 0, m), (await frame.times((inside + expected)[:, :m])).w)
             if self.count >= _UNAVERAGED and self._is_faint:
                 counted = float(np.median(1 + inside.diagonal() / expected.diagonal()))
                 known = expected.diagonal()[:m], max(counted, _LEAST_COUNTED), sent
@@ -214,8 +215,10 @@ class Rounds:
         gram = await self.sums.covariance(basis.z, self.scale(basis.width), exposure, look)
         known = np.diff([0, *old, *ends]), moved, pulls
         mix = await self.strips.site.compute(self._ritz, gram, *known)
-        self._evidence.turn(mix[:, : self.m])
-        self.basis, self._rivals = await (basis @ mix).settled(), Rivals()
+        del gram
+        await self.strips.site.compute(self._evidence.turn, mix[:, : self.m])
+        basis = await basis.times(mix)
+        self.basis, self._rivals = await basis.settled(), Rivals()
 
     async def check(self, exposure: float, closer: float) -> None:
         """It takes no read, so it can be repeated with less noise."""

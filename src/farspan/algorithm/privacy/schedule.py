@@ -181,7 +181,7 @@ class _Schedule:
         values, low, high = (np.pad(each, (0, k - z.width)) for each in measured)
         total = await self._closer_total(min(exposure, outlet.left / 2))
         values = np.r_[values, np.pad(rounds.values[: rounds.m], (0, m - rounds.m))[k:]]
-        w = strips.kept((rounds.basis.columns(0, rounds.m) @ np.eye(rounds.m, m)).w)
+        w = strips.kept((await rounds.basis.columns(0, rounds.m).times(np.eye(rounds.m, m))).w)
         await strips.made(w)
         rounds.basis.drop()
         history = rounds.history if self._fixed is None else rounds.history[-self._fixed - 1 :]

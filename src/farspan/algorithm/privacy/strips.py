@@ -74,7 +74,7 @@ class Strips:
         self.n, self.k, self.scale = outlet.rows, job.model.k, rows.columns.scale
         usual = Layout(job.columns, self.k, SolverSettings())
         self.m = usual.m if job.columns > usual.width else job.columns
-        self.shards, self.site_rows = rows.tiles.units, np.array(outlet.site_rows)
+        self.site_rows = np.array(outlet.site_rows)
         self._numbers, self._seeds = count(), count(outlet.seed())
         mass = items.mass.clip(0)
         faint = _FAINT * self.m * survey.usual_value
@@ -131,7 +131,7 @@ class Strips:
         ones_in = np.where(np.array(outlet.site_entries) < _EIGHT_SHARDS, 1, rows)
         own = int(ones_in[site.sites.index(site.name)])
         some.rows = self.rows.sample(math.ceil(len(self.rows.shard_holders) / own))
-        some.shards, some.site_rows = some.rows.shards, self.site_rows // ones_in
+        some.site_rows = self.site_rows // ones_in
         some.n = int(some.site_rows.sum())
         some._places = self._by_strip(items)
         some.published = np.isin(np.arange(len(self.counts)), items)
@@ -140,6 +140,11 @@ class Strips:
         )
         some.lines = self.lines.of(some.rows, some.places)
         return some
+
+    @property
+    def shards(self) -> list[int]:
+        """This node's units of a block over the rows. Each is a piece of a shard."""
+        return self.rows.pieces.units(self.rows.shards)
 
     def places(self, strip: int) -> Array:
         """A strip's crossing items, counted from its first."""
@@ -165,9 +170,14 @@ class Strips:
         """One that nothing else in the job has."""
         return f"{what} {next(self._numbers)}"
 
-    def kept(self, block: Block, holders: list[str] | None = None) -> Block:
-        """Cached, by default at the strips' holders."""
-        return cached(self.site, self.name("block"), holders or self.rows.split.holders, block)
+    def kept(self, block: Block) -> Block:
+        """Cached at the strips' holders."""
+        return cached(self.site, self.name("block"), self.rows.split.holders, block)
+
+    def kept_by_row(self, block: Block) -> Block:
+        """The same for a block over the rows."""
+        holders = self.rows.pieces.holders(self.rows.shard_holders)
+        return cached(self.site, self.name("block"), holders, block)
 
     def kept_if_room(self, block: Block) -> Block:
         """The same, but never on disk. What it is made of must stay until it is dropped."""
@@ -177,7 +187,7 @@ class Strips:
         """Of `term(strip, each block's part)` over the strips, kept for later attempts."""
 
         async def make() -> bytes:
-            return pack(await summed(), compress=False)
+            return await self.site.compute(partial(pack, await summed(), compress=False))
 
         number, terms = next(self._numbers), mapped(0, term, *blocks)
         summed = total(self.site, f"sum {number}", self.rows.own_strips, terms.part)

@@ -128,6 +128,13 @@ def _variances(seen: Array, noise: Array, rows: float, likely: Array | None) -> 
     return Variances(values.clip(fine).clip(low, high), low, high)
 
 
+def _unpacked(packed: Array, deviation: float) -> tuple[Array, Array]:
+    matrix = bounded.triangle(packed)
+    deviations = np.full_like(matrix, deviation / math.sqrt(2))
+    np.fill_diagonal(deviations, deviation)
+    return matrix, deviations
+
+
 def _moved(likely: Array, kept: Array, noise: Array) -> Array:
     """Towards what a cap has `kept`, as far as noise and the cap do not explain the difference."""
     cut = max(1 - float((kept / likely).mean()), 0)
@@ -250,7 +257,7 @@ class Sums:
                 return 0.0
             return await self._standing_out(mapped(z.width, taken, white, sizes), closer)
 
-        white = strips.kept(mapped(len(units), even, z), strips.rows.shard_holders)
+        white = strips.kept_by_row(mapped(len(units), even, z))
         sizes = mapped(1, lambda _, own: row_lengths(own)[:, None], white)
         above = max(share * strips.n, len(units) / self.mu(exposure))
         cap = await self._cap(sizes, above, _FOR_CAP * exposure, 2 * math.sqrt(len(units)))
@@ -259,30 +266,43 @@ class Sums:
         gram, lost = await self._outlet.abreast.both(
             partial(self._gram, white, cap, (1 - _FOR_CAP) * exposure, masked), restored
         )
-        whole, noise = (each * np.outer(units, units) for each in gram)
+        white.drop()
+        return await self._site.compute(self._in_units, *gram, lost, units)
+
+    def _in_units(
+        self, whole: Array, noise: Array, lost: Array | float, units: Array
+    ) -> Covariance:
+        """It changes the first two."""
+        strips = self._strips
+        for each in whole, noise:
+            each *= np.outer(units, units)
         sums = whole[0, 1:] / units[0] * strips.job.settings.centre
         rows = min(max(whole[0, 0] / (units[0] * units[0]), strips.n / 2), strips.n)
         matrix = whole[1:, 1:] - np.outer(sums, sums) / rows + lost * (self.longest * self.longest)
-        white.drop()
         return Covariance(matrix, noise[1:, 1:])
 
-    async def _standing_out(self, rows: Block, closer: Closer) -> Array:
+    async def _standing_out(self, rows: Block, closer: Closer) -> Array | float:
         """The Gram matrix of a few rows of length 1 at most, along the axes on which it shows."""
-        axes = np.eye(rows.width)
+
+        def on_all_axes(shown: Array) -> Array:
+            own = (np.eye(width) if axes is None else axes)[:, places]
+            return np.asarray(own @ shown @ own.T)
+
+        axes, width = None, rows.width
         if closer.for_axes:  # rows that are alike show best if all count the same
             ways = mapped(rows.width, lambda _, a: times(a, reciprocal(row_lengths(a))), rows)
             gram, _ = await self._gram(ways, 1, closer.for_axes)
-            axes = (await self._site.compute(np.linalg.eigh, gram))[1][:, -_MOST_AXES:]
+            axes = (await self._site.compute(np.linalg.eigh, gram))[1][:, -_MOST_AXES:].copy()
             rows = mixed([rows], axes)
         squares = self._vectors(mapped(rows.width, lambda _, own: np.square(own), rows))
         (values,), deviation, _ = await self._outlet.small("gram", squares, closer.exposure)
         if not len(places := np.flatnonzero(values > _LIKELY * deviation)):
-            return np.zeros((len(axes), len(axes)))
+            return 0.0
         rows = mapped(len(places), lambda _, own: own.take(places, axis=1), rows)
         gram, noise = await self._gram(rows, 1, closer.exposure)
         shows = abs(gram) > 2 * noise  # in a fresh sum, since noise may have picked the places
         gram[np.diag_indices_from(gram)] = (gram.diagonal() + values[places]) / 2
-        return np.asarray(axes[:, places] @ (gram * shows) @ axes[:, places].T)
+        return await self._site.compute(on_all_axes, gram * shows)
 
     async def variances(
         self, z: Block, scale: Array, exposure: float, likely: Array | None
@@ -312,7 +332,7 @@ class Sums:
             return own
 
         sizes = mapped(1, lambda _, z: row_lengths(parts(z, scale))[:, None], z)
-        sizes = strips.kept(sizes, strips.rows.shard_holders)
+        sizes = strips.kept_by_row(sizes)
         above = math.sqrt(width) / self.mu(exposure)
         cap = await self._cap(sizes, above, _FOR_CAP * exposure, 4 * math.sqrt(width))
         middle = cap * max(self.longest / math.sqrt(cap * np.square(scale).mean()), 2)
@@ -350,7 +370,7 @@ class Sums:
 
         outside = self._muted(self._outside(z, along))
         weighted = mapped(PROBES, lambda _, z, own: times(own, lengths(z)), z, outside)
-        weighted = strips.kept(weighted, strips.rows.shard_holders)
+        weighted = strips.kept_by_row(weighted)
         sizes = mapped(1, lambda _, own: row_lengths(own)[:, None], weighted)
         mu = self.mu(exposure)
         above = max(_SKETCH_ABOVE[0] / mu, min(_SKETCH_ABOVE[1] / (mu * mu), strips.n / 20))
@@ -470,7 +490,7 @@ class Sums:
         strips = self._strips
         sums = bounded.squares(self._site, strips.name("gram"), strips.shards, vectors, cap)
         packed, deviation, _ = await self._outlet.small("gram", sums, exposure, masked)
-        return bounded.triangle(packed), deviation / np.sqrt(2 - np.eye(vectors.width))
+        return await self._site.compute(_unpacked, packed, deviation)
 
     def _vectors(self, parts: Block) -> bounded.Sum:
         strips = self._strips
