@@ -1,16 +1,14 @@
 """A site's nodes that run on from their folders, at addresses that no other site has."""
 
 import json
+import re
 import shutil
 import signal
 import socket
 from contextlib import ExitStack
 
-import msgspec
-
 from farspan import Client
 from farspan.client.connection import url
-from farspan.config import Profile, read_file
 from farspan.node.api import Health
 from farspan.sim.federation import Federation
 from farspan.sim.processes import Signal, Start
@@ -31,9 +29,9 @@ class OldMachines(ExitStack):
         self.callback(shutil.rmtree, folder / "old")
         self.callback(self._kill)
         self._start(nowhere=self._reserve())
-        profile = read_file(federation.profile(site), Profile)
-        profile = msgspec.structs.replace(profile, addresses=list(self._addresses.values()))
-        (folder / "old.toml").write_bytes(msgspec.toml.encode(profile))
+        addresses, profile = json.dumps([*self._addresses.values()]), federation.profile(site)
+        text = re.sub(r"addresses = \[[^]]*]", f"addresses = {addresses}", profile.read_text())
+        (folder / "old.toml").write_text(text)
         self.client = self.enter_context(Client(folder / "old.toml"))
 
     def reconnect(self) -> None:

@@ -49,7 +49,7 @@ Send = Callable[..., object]
 """Takes a client, and the options."""
 
 ERASURE = re.compile(
-    r"readmissions of dataset (?P<dataset>\w+): (?P<step>(?:erasure|readmission) (?P<id>\S+)) of "
+    r"readmissions of dataset (?P<dataset>\w+): (?:erasure|readmission) (?P<id>\S+) of "
     r"[^;(]*?made at [\w:-]+(?: \((?P<details>[^)]*)\))?"
 )
 CHANGE = re.compile(
@@ -287,7 +287,8 @@ class Replays:
     def _take_first_step(self, listed: str) -> None:
         erasure, changes = ERASURE.search(listed), list(CHANGE.finditer(listed))
         own = [each for each in changes if not erasure or each["dataset"] == erasure["dataset"]]
-        is_first = own and (not erasure or f"before {erasure['step']}" in (own[0]["details"] or ""))
+        before = erasure and rf"before {erasure['id']}\b"
+        is_first = own and (not before or re.match(before, own[0]["details"]))
         step = own[0] if is_first else erasure
         assert step, listed
         print(f"  repeats {step[0]}", flush=True)

@@ -9,6 +9,7 @@ from farspan.jobs.api import JobRequest, Resume
 from farspan.rows.batch import Batch
 from farspan.specs import ModelSpec
 from tests.jobs.stage import SITES, on_stage
+from tests.jobs.test_identity import add_unheard
 from tests.support.site import eventually
 
 
@@ -137,7 +138,7 @@ async def test_no_job_runs_on_items_that_a_restored_owner_has_numbered_otherwise
     await stage.commit("j1")
     await asyncio.gather(stage.stop("b"), stage.stop("c"))
     await stage.lose("a")
-    await stage.rows["a"].add_items("named", ["other"])
+    await add_unheard(stage, ["other"])
     await asyncio.gather(stage.start("b"), stage.start("c"))
     await named_everywhere(stage, "a")
     await stage.operator["a"].resume(Resume(rows="reloaded"))

@@ -134,7 +134,9 @@ async def test_notes_that_no_key_opens_can_only_be_given_up(stage, monkeypatch):
     await stage.rows["b"].erase("d", ["another"])
     with pytest.raises(Conflict, match="whose note no key of these nodes opens"):
         await resume(stage)
-    assert (await resume(stage, accept_lost_erasures=True))[0].settlement.lost_erasures
+    with pytest.raises(Conflict, match="changes whose notes no key of these nodes opens"):
+        await resume(stage, accept_lost_erasures=True)
+    assert (await resume(stage, "lost", accept_lost_erasures=True))[0].settlement.lost_erasures
 
 
 @on_stage()

@@ -58,7 +58,7 @@ async def test_other_lines_under_the_old_id_are_no_repeat_unless_they_lack_erase
     await load(stage, "tuesday", "w", "erased")
     await stage.rows["b"].erase("d", ["erased"], batch_id="gdpr")
     await lose(stage)
-    assert "(before erasure gdpr)" in await listed(stage)
+    assert "(before gdpr)" in await listed(stage)
     await load(stage, "monday", "x", "y", replay=True)
     await stage.rows["b"].erase("d", ["erased"], batch_id="gdpr")
     await refused(stage, "load monday", "load tuesday")

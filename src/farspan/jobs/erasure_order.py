@@ -64,10 +64,6 @@ class Note(Struct, frozen=True, array_like=True, omit_defaults=True):
         return cls(bar.time_us, digest, short_id, bar.keys, bar.from_day, idle, overrules)
 
     @property
-    def kind(self) -> str:
-        return "readmission" if self.from_day else "erasure"
-
-    @property
     def request(self) -> tuple[str, str]:
         """The same for a repeat under its old id."""
         return self.id, self.digest

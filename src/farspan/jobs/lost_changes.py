@@ -123,8 +123,8 @@ async def listing(site: SiteServices, with_rows: bool, with_erasures: bool) -> L
             if isinstance(step, Note):
                 details[first_made[left.popleft()]] = " (with --purged)" * (step.time_us in purged)
             else:
-                place = [f"before {left[0].kind} {left[0].id}"] if left else []
-                place = place or [f"after {each.kind} {each.id}" for each in lost[-1:]]
+                place = [f"before {left[0].id}"] if left else []
+                place = place or [f"after {each.id}" for each in lost[-1:]]
                 words.append(await _words(site, name, step, place))
         if dues:
             more = [f"and {len(dues) - len(words)} more"] * (len(dues) > len(words))

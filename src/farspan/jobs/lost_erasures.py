@@ -187,7 +187,7 @@ def _listed(notes: dict[Note, str], details: dict[Note, str] | None) -> str:
     def words(note: Note) -> str:
         if not note.readable:
             return "one whose note no key of these nodes opens"
-        kind, day = note.kind, f" from {note.from_day}" if note.from_day else ""
+        kind, day = ("readmission", f" from {note.from_day}") if note.from_day else ("erasure", "")
         keys = f"{note.keys} key{'s' * (note.keys != 1)}"
         unless = f", unless {notes[note]} was its repeat" if notes[note] else ""
         name, _, batch = note.id.rpartition(":")
