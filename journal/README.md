@@ -431,9 +431,21 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A site that lost its past](lost-sites.md)
 - [Adding and retiring sites](changing-sites.md)
 - [Every change leaves a note with the other sites](notes.md)
+- [A lost change is settled only on proof](proof-of-a-repeat.md)
 
 <details><summary>Bugs</summary>
 
+- [A restore forgot the loads that old machines had reported](bug-a-restore-forgot-reported-loads.md)
+- [An export passed for a load that came after it](bug-an-export-passed-for-a-later-load.md)
+- [Notes that fitted no dataset, or no key, were dropped](bug-notes-that-fitted-nothing.md)
+- [A repeat with another effect passed](bug-a-repeat-with-another-effect.md)
+- [One fast clock excused lost days](bug-a-fast-clock-excused-lost-days.md)
+- [A load's late note was no loss](bug-a-late-note-was-no-loss.md)
+- [A sound restore could not resume, or froze the nodes](bug-a-sound-restore-could-not-resume.md)
+- [A node that was upgraded late kept other tables](bug-a-late-node-diverged.md)
+- [Replaced machines and restored owners forked the catalogue](bug-old-machines-were-heard.md)
+- [A recovery split a site that others could reach](bug-a-recovery-split-a-site.md)
+- [An erasure was "done" while a second disk had the rows](bug-a-second-disk-kept-erased-rows.md)
 - [Adding a site deleted or replaced every site's datasets and models](bug-a-site-s-past.md)
 - [A backup that was made during a leap of the clocks is dated too late](bug-backup-made-in-a-leap.md)
 - [A disk from before a restore took its site over](bug-old-disk-after-restore.md)

@@ -171,7 +171,7 @@ its privacy budget again for what they saw it spend. If you choose an older back
 the spending, the revocations and the audit lines in the later backups still count, and step 4 asks
 for their erasures and loads too. If no site has one of their datasets, create that again first.
 
-Loads and jobs that were unfinished at the backup are dropped. A repeated load counts if it has the old id, or the same lines. Days that have left the window are not asked for. A readmission during a loss gets its note only when the site resumes. `told_until_us` in `farspan site list --json` shows how far the other sites have been told.
+Loads and jobs that were unfinished at the backup are dropped. Days that have left the window are not asked for. A readmission during a loss gets its note only when the site resumes. `told_until_us` in `farspan site list --json` shows how far the other sites have been told.
 
 A restore takes effect atomically, at its end, and survives the death of a node. While it runs, the
 site changes nothing and does not talk to other sites. If the command is interrupted, the site stays
@@ -179,7 +179,7 @@ in that state until you run it again, and the nodes keep the files that they hav
 
 | if the restore is refused because | what to do |
 | --- | --- |
-| The site already has loads or erasures. | Stop all nodes, move their data folders away, and start them again. |
+| The site already has loads or erasures. | Stop all nodes, empty their data folders, and start them again. |
 | A file is missing or damaged. | Put the named file back from a copy of the store, or choose another backup. The site is still empty. |
 | No key decrypts the backup. | See Keys. |
 | A later release made the backup. | Install that release. Every release restores the backups of all earlier ones. |
@@ -218,8 +218,9 @@ To go back to them instead, stop the new machines, change every site's configura
 
 ### A forked catalogue
 
-If you add items to a dataset before a restored site has heard from the others, its owner could put
-them in columns that already hold other items, and jobs would then be refused. To repair that, run
+An owner that knows of its loss adds no item until every site has answered. But one that was wiped, or
+has gone back to an undeclared snapshot, knows nothing while it is cut off. It can then put items in
+columns that already hold others, and jobs are refused. To repair that, run
 `farspan dataset delete` at each site that `farspan status` names, which in this state drops only
 that site's rows. Then load them again with `--replay`, and resume.
 

@@ -61,7 +61,7 @@ Erasures and `rows expire` work meanwhile, and retiring the absent site ends the
 Rows whose last copy is gone cannot be rebuilt, and the site reports that. `copies = 3` moves the limit by one disk.
 
 `node recover` is the operator's word that the absent keepers are gone. If they are only cut off, they are still a majority, and to them the others look dead. A majority must go on, so nothing can stop them.
-Asking another site first would make every election depend on the links between sites.
+So the command [first asks the other sites](bug-a-recovery-split-a-site.md). If those do not reach the keepers either, nothing tells the two cases apart.
 
 ## All clocks jump, and stay there for a week
 

@@ -23,16 +23,14 @@ Marks and declarations keep their own loops: the first decides whether the machi
 | Where a site keeps its own list | **Nowhere: it is read from the datasets' receipts,** or in a table of its own | A second table needs a second log entry for each change, or a change to every command. The stamps are positions already, and loads from before the upgrade get notes too. |
 | When a note leaves | **After the mark that covers it,** or at once | It costs a second round trip. But a site that has lost a noted change then always finds the loss, replaced machines leave no note of what they refuse, and a stream of batches is told once a second. |
 | Who waits | Everything, nothing, or **all but programs' batches** | A load is rare, so two round trips are cheap, and its last second is then covered. A batch takes milliseconds. |
-| How many are kept | All, or **the newest 4,000 of each topic** | A note is 144 bytes, and a program may send millions of batches. A replay goes in order, so one that stops early lacks the newest. |
+| How many are kept | All, or **the newest 4,000 of each topic** | A note is 224 bytes, and a program may send millions of batches. Each note [points to the one before](proof-of-a-repeat.md#more-changes-than-notes), so the others still show. |
 | The backup store as a witness | Rejected | Nodes reach it only during a command, and keep no credentials. A later backup does count when a restore reads it. But a restore in place reads none, so a backup cannot vouch for an erasure. |
 
 The other sites now learn how many loads and batches a site takes. They knew when it took some, to the second.
 
 ## What counts as a repeat
 
-Asking for the very ids would refuse operators who do the right thing: a load without an id gets a new one, and a wiped site is best filled from one new export.
-So the same lines count under any id, and the same id counts with new lines, unless those are the ones that a lost correction replaced. A full load stands in for all that it dropped, and a new one for everything.
-A full load that only repeats a lost one covers no more than its original did. Otherwise Monday's repeat would pass for Tuesday's addition.
+[Only a change with the same effect does](proof-of-a-repeat.md). At first the same id counted with any lines, and a note that fitted nothing was passed over.
 
 What a resumption has settled is told too. Without that, a site that is wiped twice is asked again for the loads that it gave up the first time.
 

@@ -78,6 +78,21 @@ async def test_old_machines_stop_themselves_and_leave_the_site_alone(stage, stor
         assert (await rows.receipt("d", "request")).rows == 1
 
 
+@on_stage()
+async def test_old_machines_that_never_restarted_can_become_the_site_again(stage, store):
+    await backups(stage, "b").back_up(store)
+    async with old_machines(stage) as old:
+        await wipe(stage, "b")
+        await backups(stage, "b").restore(store)
+        await resume(stage, "b")
+        await old.restart(*old.nodes)
+        await eventually(lambda: all(host.log.frozen for host in old.hosts.values()))
+        await asyncio.gather(*map(stage.stop, SITES))
+        for host in old.hosts.values():
+            host.log._replica.stored_time_us = 0
+        assert "d" in await Blocking(BackupsClient(old.connect())).restore_in_place()
+
+
 def put(client, **options):
     client.rows.put("d", "late", Batch(["late"], [0, 1], [1], [1]), **options)
 

@@ -151,7 +151,7 @@ class Restoring:
         if found:
             raise Conflict(
                 f"a restore needs empty nodes, and site {self._site.name} has {found[0]}; stop all "
-                "of its nodes, move their data folders away, and start them again"
+                "of its nodes, empty their data folders, and start them again"
             )
 
     async def _open(self, manifest: Manifest) -> Body:

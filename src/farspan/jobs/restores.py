@@ -71,6 +71,9 @@ async def declare_in_place(site: SiteServices) -> None:
     host = site.host
     await host.log.sync()
     times_us = await together(host.rpc.call(node, STORED, None) for node in host.log.live())
+    history = site.state.history
+    if not any(times_us) and (loss := history.open_loss()) and history.restored_us < loss.found_us:
+        times_us = [loss.since_us]  # replaced machines that have run since their first start
     if not any(times_us):
         raise Conflict(
             f"every node of site {site.name} started with an empty data folder, so nothing was "

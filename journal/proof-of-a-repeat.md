@@ -1,0 +1,50 @@
+# A lost change is settled only on proof
+
+## The problem
+
+An independent test of restores found seven ways in which `site resume --reloaded` passed, and the next version lacked acknowledged rows. Each was a place where a [note](notes.md) was dropped, skipped or taken for repeated without evidence.
+It also found two sound restores that could never resume. An eighth way was known: notes beyond the newest 4,000 were simply gone.
+
+## The rule
+
+A note is settled by a change with the same effect, or by the admin's waiver. Until then every witness keeps it, and the list shows it with its options. A note that cannot be opened or placed is a loss.
+`jobs/changes.py` makes the notes, `jobs/stand_ins.py` judges one dataset without any I/O, and `jobs/lost_changes.py` places the notes and words the list.
+
+## What has the same effect
+
+| question | options | why |
+| --- | --- | --- |
+| Other lines under the old id | Always, never, or **only a correction, or files with fewer users, by at most the number of erased keys** | "Always" let a wrong file pass. "Never" would refuse an operator who has purged erased users from old exports, as many must. This is the one case that is no proof: the fingerprint of the purged lines cannot be worked out. |
+| The order of loads | Trust the admin, or **demand it unless both are additions** | A note names no key, so two loads may always share a user. Sending a replacing load again is harmless. |
+| The order of batches | Demand it, or **only against full loads** | Programs send them on many threads, so the admin's records do not have the log's order. No such restore could pass. |
+| Erased users | Compare the counts of rows, or **replay the erasures and readmissions in both orders** | An erasure may be repeated early, which changes the counts and not the rows. And a load that is repeated after a later readmission has the same counts, but brings erased lines back. The counts only acquit where the two orders differ. |
+| When a new export covers a change | After the loss began, only after the note arrived, or **also if it is later by both sites' median clocks** | The first was the bug. The second would ask for a load that replaced machines took before the export, whose repeat would undo newer rows. |
+| Comparing the rows themselves | Rejected | A digest of all rows would have to read the old row at every replacement. |
+
+## More changes than notes
+
+| option | result |
+| --- | --- |
+| Keep every note | 224 MB in each witness's site log for a million batches. |
+| Report that some are gone | Not silent, but a program with over 8,000 batches a day could only ever accept a loss. |
+| A summary for each 1,000 changes | A backup falls inside one, and concurrent repeats cross their borders. |
+| **Each note points to its predecessor, and has a sum over all so far** | Chosen. A pointer to a stamp that the site neither has nor knows is a gap. It is closed once the site's own sum equals that of a later note, in whatever order the changes came. |
+
+The sum of batches is a field of the ledger, since receipts are forgotten. Those of loads and quarantines are worked out from what still counts, so repeating only a correction gives the same.
+A busy dataset could push all of a quiet one's notes out, so the newest of each is told again after every 2,000.
+
+Settled changes used to be told as whole notes. They are now three numbers each, 22 to a note, and each telling replaces the last. So a change that was given up, and later came back with a backup, counts again.
+
+## What the test against a twin found
+
+`tests/campaign/replays.py` sends the same random changes to a site and to a twin. It repeats only what the list asks for, with only the listed options, and then compares every user's scores. It found these in the first version of the rule:
+
+- After a second loss, erasures had the stamps of their first making, and loads those of their repeats, so the list put a load after an erasure that it had preceded. An erasure now takes the stamp of its last repeat.
+- That repeat is not the one with the highest stamp, if the leader's clock was behind. It is the last in the witness's list.
+- So stamps do not order two pasts, and after a leap both count up from the same time in small steps, and can meet. A change is therefore known by its stamp together with its id and lines.
+
+## Cost
+
+A note grew from 144 to 224 bytes. A site that has ever had a loss reads its notes again whenever another site has had one. A readmission waits for one more note.
+
+**Tests.** `tests/jobs/test_proofs.py`, `tests/backup/test_strays.py` and `tests/campaign/test_replays_campaign.py`.
