@@ -39,9 +39,12 @@ Settled changes used to be told as whole notes. They are now three numbers each,
 
 `tests/campaign/replays.py` sends the same random changes to a site and to a twin. It repeats only what the list asks for, with only the listed options, and then compares every user's scores. It found these in the first version of the rule:
 
-- After a second loss, erasures had the stamps of their first making, and loads those of their repeats, so the list put a load after an erasure that it had preceded. An erasure now takes the stamp of its last repeat.
-- That repeat is not the one with the highest stamp, if the leader's clock was behind. It is the last in the witness's list.
-- So stamps do not order two pasts, and after a leap both count up from the same time in small steps, and can meet. A change is therefore known by its stamp together with its id and lines.
+- After a second loss, erasures had the stamps of their first making, and loads those of their repeats, so the list put a load after an erasure that it had preceded.
+  The highest stamp of an erasure's repeats failed when a leader's clock was behind, and the last one when a later restore went back to a past with the first.
+  Only the order beside a readmission matters, so each erasure is now kept between its readmissions, whose notes are of the loads' own past.
+- Stamps therefore do not order two pasts. After a leap both count up from the same time in small steps, and can meet. So a change is known by its stamp together with its id and lines.
+
+It also found an older bug. If a later backup had been made under a leader whose clock was ahead, the first backup after the resumption took it for a forgotten one, and opened another loss. A restore now records the later backups that it has read.
 
 ## Cost
 

@@ -9,6 +9,7 @@ from farspan.jobs import retiring
 from farspan.jobs import site as site_services
 from farspan.jobs.api import SiteChange
 from farspan.jobs.catch_up import STANDING, CatchingUp
+from farspan.jobs.change_memory import BATCHES
 from farspan.jobs.commands import Spare
 from farspan.jobs.protocol import VersionName
 from farspan.jobs.state import Jobs
@@ -112,6 +113,28 @@ async def test_a_restore_to_before_the_joining_forgets_no_erasure(stage, store, 
     with pytest.raises(Conflict, match="erasure request"):
         await resume(stage, "c")
     assert (await stage.rows["c"].erase("d", ["u"], batch_id="request")).found == 1
+    await resume(stage, "c")
+
+
+@on_stage()
+async def test_a_restore_to_before_the_joining_forgets_no_load(stage, store, monkeypatch):
+    await found_without_c(stage, monkeypatch)
+    await stage.rows["c"].create_dataset("d", columns=COLUMNS)
+    await stage.put("c", "u")
+    await backups(stage, "c").back_up(store)
+    await add_c(stage, monkeypatch)
+    await stage.rows["c"].create_dataset("d", columns=COLUMNS)
+    await eventually(lambda: stage.services("c").rows.dataset("d").owner == "a")
+    told = list(stage.services("a").jobs.notes.kept_for("c", BATCHES))
+    await stage.put("c", "late")
+    await stage.rows["c"].quarantine("d", "u")
+    await eventually(lambda: stage.services("a").jobs.notes.kept_for("c", BATCHES) != told)
+    await wipe(stage, "c")
+    await backups(stage, "c").restore(store)
+    with pytest.raises(Conflict, match=r"dataset d: batch late, saved at \S+ a quarantine"):
+        await resume(stage, "c")
+    await stage.put("c", "late", replay=True)
+    await stage.rows["c"].quarantine("d", "u")
     await resume(stage, "c")
 
 

@@ -100,6 +100,7 @@ class Replays:
             self._stray(old.client)
             self.fed.start(SITE)
             if returns == "before the restore":
+                self._await_loss()
                 old.reconnect()
             self._restore("newest backup")
             self._repeat(compares=returns == "before the restore")
@@ -268,9 +269,15 @@ class Replays:
             name = stored[-1].name if fate == "newest backup" else self.chance.choice(stored).name
             insist("a restore", partial(backups.restore, self._store, backup=name))
 
+    def _await_loss(self) -> None:
+        """The twin has then heard of it too."""
+        for client in self._site, self._twin:
+            losses = OperatorClient(client.connection).losses
+            insist("a loss", lambda: any(not loss.settlement for loss in losses()))  # noqa: B023
+
     def _repeat(self, most: int = MOST_REPEATS, compares: bool = True) -> None:
         """Does the first step of the list, and asks again."""
-        insist("a loss", lambda: any(not loss.settlement for loss in self._operator.losses()))
+        self._await_loss()
         last = ""
         for _ in range(most):
             try:

@@ -208,6 +208,7 @@ class Restoring:
     async def _take_in_later(self, states: States, name: str) -> None:
         try:
             manifest = await self._run(self._repository.manifest, name)
+            states[TABLE].begun_us.append(manifest.head.log_us)  # so it shows no further loss
             body, wanted = await self._open(manifest), later.TABLES
             known = await self._run(self._read_tables, manifest, body, wanted)
             later.keep_spent(states, known)

@@ -5,18 +5,20 @@ from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from copy import copy
-from itertools import islice
+from itertools import accumulate, islice
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from farspan.errors import FarspanError
 from farspan.jobs import changes, lost_erasures, stand_ins
 from farspan.jobs.api import Finding, iso_time
-from farspan.jobs.changes import Change, by_time, key_of
-from farspan.jobs.erasure_order import Note
+from farspan.jobs.changes import Change, by_time, key_of, lines_of_readmission
+from farspan.jobs.erasure_order import Note, merged, notes_of
 from farspan.jobs.site import SiteServices
 from farspan.jobs.stand_ins import Due, Recovering
 from farspan.rows import expiry
-from farspan.rows.state import Ledger
+from farspan.rows.state import FOREVER_US, Ledger
 
 STEPS = 20  # of a dataset, in one message
 
@@ -24,6 +26,7 @@ STEPS = 20  # of a dataset, in one message
 class Owed(NamedTuple):
     dues: dict[str, list[Due]]  # by dataset
     unplaced: list[Change]  # of no dataset that the site has, or knows to be deleted
+    restamped: dict[str, dict[Note, Note]]  # by dataset, as `_restamped`
 
 
 async def any_due(site: SiteServices, lost: list[Change]) -> bool:
@@ -40,11 +43,35 @@ async def _owed(site: SiteServices, notes: list[Change]) -> Owed:
     placed = _placed(lost, keys, {changes.hash_of_name(name): name for name in ledgers})
     open_us = {loss.found_us for loss in site.state.history.losses if not loss.settlement}
     unplaced, dues = placed.pop("", []), {}
+    restamped: dict[str, dict[Note, Note]] = {}
     for name, own in sorted(placed.items()):
-        erasures = list(lost_erasures.as_last_made(site, name).values())
+        erasures = list(restamped.setdefault(name, _restamped(site, name, own)).values())
         recovering = Recovering(site.back_since_us(), today, settled, erasures, open_us)
         dues[name] = await site.host.io(stand_ins.missing, ledgers[name], own, recovering)
-    return Owed({name: each for name, each in dues.items() if each}, unplaced)
+    return Owed({name: each for name, each in dues.items() if each}, unplaced, restamped)
+
+
+def _restamped(site: SiteServices, name: str, lost: Iterable[Change]) -> dict[Note, Note]:
+    """The owed erasures and readmissions, each with a stamp that fits those of the lost loads.
+
+    They keep their first stamps through every loss, and loads get those of their repeats. Only
+    their order beside a readmission matters, and that has a note of the same kind as theirs.
+    """
+    if not (lists := lost_erasures.owed_lists(site, name)):
+        return {}
+    own = notes_of(lost_erasures.bars_of(site.rows.store.state, name))
+    back_us = site.back_since_us()
+    made_us = {n.request: n.time_us for each in lists for n in each.notes if not n.overrules}
+    made_us |= {note.request: note.time_us for note in own if note.time_us <= back_us}
+    readmitted_us = {(e.name, e.lines): e.time_us for e in lost if e.kind == "readmission"}
+    notes = merged(lists).notes
+    sure_us = [readmitted_us.get((n.id, lines_of_readmission(n.digest)), 0) for n in notes]
+    most_us = list(accumulate((us or FOREVER_US for us in reversed(sure_us)), min))[::-1]
+    least_us, found = accumulate(sure_us, max), {}
+    for note, us, least, most in zip(notes, sure_us, least_us, most_us, strict=True):
+        between_us = min(max(made_us.get(note.request, 0), least + 1), most - 1)
+        found[note] = replace(note, time_us=us or between_us)
+    return found
 
 
 def _datasets(site: SiteServices) -> tuple[dict[str, Ledger], dict[bytes, str | None]]:
@@ -107,9 +134,9 @@ async def listing(site: SiteServices, with_rows: bool, with_erasures: bool) -> L
     details: dict[Note, str] = {}
     causes = []
     for name in sorted({*owed.dues, *erasures}):
-        first_made = {last: n for n, last in lost_erasures.as_last_made(site, name).items()}
-        lost = [last for last, n in first_made.items() if n in erasures.get(name, ())]
-        lost = lost if with_erasures else []
+        stamped = owed.restamped.get(name, {})
+        first_made = {stamped.get(note, note): note for note in erasures.get(name, ())}
+        lost = list(first_made) if with_erasures else []
         named = set(map(by_time, lost))
         dues = [
             due

@@ -3,8 +3,6 @@
 import asyncio
 from collections.abc import Iterator
 
-from msgspec.structs import replace
-
 from farspan.concurrency import wait_at_most
 from farspan.errors import Unavailable
 from farspan.jobs import erasure_order
@@ -44,15 +42,6 @@ def owed_lists(site: SiteServices, name: str) -> list[Lost]:
 
 def owed(site: SiteServices, name: str) -> Lost:
     return erasure_order.merged(owed_lists(site, name))
-
-
-def as_last_made(site: SiteServices, name: str) -> dict[Note, Note]:
-    """The owed notes, each with the stamp of its last repeat, which the lost loads' stamps fit."""
-    lists, last_us = owed_lists(site, name), dict[tuple[str, str], int]()
-    for lost in sorted(lists, key=lambda lost: len(lost.notes)):  # a clock may have gone back
-        last_us |= {note.request: note.time_us for note in lost.notes if not note.overrules}
-    notes = erasure_order.merged(lists).notes
-    return {each: replace(each, time_us=last_us.get(each.request, each.time_us)) for each in notes}
 
 
 def among(site: SiteServices, dataset: str, notes: list[Note]) -> Lost:
