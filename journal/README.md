@@ -196,6 +196,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Old rules run only until one entry](upgrading-the-rows-table.md)
 - [The check of declared loads](check-of-declared-loads.md)
 - [Four mishaps of a nightly export, and one declared rule for each](declared-nights.md)
+- [Count each line once, and drop no user on a guess](judging-loads.md)
 - [Which names become items](new-items.md)
 
 <details><summary>Bugs</summary>
@@ -261,6 +262,14 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A correction that was refused at its commit held its label](bug-refused-correction-held-its-label.md)
 - [A correction that had been taken was refused in its replay](bug-replayed-correction-came-too-late.md)
 - [A retried stream in a nested list loaded only its rest](bug-stream-in-a-nested-list.md)
+- [The lines of a `replace` were added again](bug-lines-of-a-replace-added-again.md)
+- [An addition that compaction had summed was added again](bug-summed-addition-added-again.md)
+- [A correction skipped the order of exports, and left its date behind](bug-correction-skipped-the-order.md)
+- [Correcting a night's keys let one user's names out](bug-corrected-keys-let-names-out.md)
+- [A killed empty night could never be sealed](bug-killed-empty-night.md)
+- [A full load that lacked a part dropped its users](bug-lost-part-dropped-users.md)
+- [A resumed full load counted users that it kept](bug-resumed-load-s-count.md)
+- [`job plan` failed on a dataset without items](bug-plan-without-items.md)
 
 </details>
 
@@ -301,6 +310,10 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Padded items became other items](bug-padded-items.md)
 - [The check of padded items ignored an option, and missed twins in one load](bug-padded-items-in-one-load.md)
 - [An erasure with a stray character missed its user](bug-stray-characters-in-erasures.md)
+- [An export that was still being written ended the retries](bug-unfinished-export-ended-retries.md)
+- [A second write of Spark or DuckDB was summed](bug-second-write-of-spark-or-duckdb.md)
+- [A cut update of a deletion vector loaded](bug-cut-update-of-a-deletion-vector.md)
+- [An unknown item was no `ValueError`](bug-unknown-item-was-no-value-error.md)
 - [Frames were refused for an unused column, and for days as categories](bug-mixed-and-categorical-columns.md)
 - [Huge scores miss their 1e-4 of a deviation](bug-digits-of-huge-scores.md)
 - [Random bots ranked first, but stayed under the bar](bug-random-bots-under-the-bar.md)

@@ -147,9 +147,14 @@ A load's day must match any dated folder in its path, such as `day=2027-01-04`, 
 
 The tenth that a full load or a correction may drop is that of the site's users, or with a window, of
 those in its days. A correction without any lines withdraws the original, and is not refused for
-that. `--allow-drop` is not needed for data in memory, or for a folder that would show a missing
-file: by a manifest, Hadoop's `.crc` files, a Delta log that counts its files, or names such as
-`-00001-of-00008`.
+that. A Delta log shows that its table is whole only if its commits count their files, and one
+partition of it counts as one file. A manifest or `-of-00008` speaks only for a load of one folder.
+A file that is named is numbered like a part if it has a job's name, such as `part-3` or `data_3`.
+The only file of a folder is if its name has any number but a date.
+
+A correction is judged by how many users fewer it has, so one that only mends keys needs no option.
+If it is one file, it may also take back a tenth, and any day of a history. A full correction drops
+users without an option only if it is one file, and has no fewer users than before.
 
 Erased users' lines never add an item. If the dataset's owner is down, a load with new items still
 commits. They are added when the owner is back, and a job that waits for the owner includes them.

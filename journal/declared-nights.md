@@ -61,7 +61,7 @@ That refused a correction which only moved lines across midnight, so its days no
 
 **Cost.** Each full load or correction of files reads the rows that it may drop once, at the site. That was not timed.
 
-**What stays open.** A smaller loss loads, and so does a first load that only lacks lines, since neither can be told from a quiet day. The same holds for a last part that is lost together with its
+**What stayed open,** until [the next rules](judging-loads.md). A smaller loss loads, and so does a first load that only lacks lines, since neither can be told from a quiet day. The same holds for a last part that is lost together with its
 `.crc`, and for a whole day that a corrected history lacks. [`--parts`](what-no-load-can-tell.md#a-part-too-few-or-some-lines-twice) lets the caller rule out a lost file.
 
 ## Repeats

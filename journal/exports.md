@@ -20,7 +20,7 @@ Refuse on a sign that the writer itself left, and name the way on. Do not compar
 **Repeats go by name.** Two shard counts, or one shard number under two hashes, cannot come from one run. A desktop's `plays (1).csv` beside `plays.csv` is treated like a compressed copy.
 The check is on the load's files, and not on a folder's listing, because `*.csv` names both sets too.
 Comparing contents was rejected: two runs deal the same lines into different shards, and two small partitions may rightly be equal.
-So Spark's `mode("append")`, run twice, is still summed. Nothing in its files tells a second run from a second day, and that is a limit.
+Writers that draw random names were [added later](bug-second-write-of-spark-or-duckdb.md), and their lines are compared.
 
 **A manifest is a declaration,** so it is used and not merely skipped. A listed file that is missing shows an unfinished copy, and an unlisted part shows what `ALLOWOVERWRITE` left.
 In a partitioned unload it is only skipped.
@@ -100,10 +100,11 @@ A folder is refused if its data may be incomplete or would count twice. The erro
 | Change feed | The first line that a column such as `_change_type`, `dbt_valid_to` or `_fivetran_deleted` marks as updated or deleted. |
 | Iceberg or Hudi | Any such table, because its files may hold deleted rows. Export its current rows as Parquet. |
 
-- A Spark job that appended the same lines twice leaves no sign of it, so those lines are summed.
-- pandas' `to_parquet(partition_cols=...)` leaves an earlier write's files in place. Two such writes
-  are refused if most pairs of a user and an item in one are also in the other, in the same
-  partitions. Empty the folder first, or pass `--trust-files` if both should count.
+- pandas' `to_parquet(partition_cols=...)` and Spark's `mode("append")` leave an earlier write's
+  files in place. Two such writes are refused if most pairs of a user and an item in one are also in
+  the other, in the same partitions. Two other files whose names differ only in a UUID, as DuckDB's
+  do, are refused if they have the same pairs. Empty the folder first, or pass `--trust-files` if
+  both should count.
 - A partition with its own `_SUCCESS` can be loaded while the rest of its table is being written.
 - If a file changes while it is read, or a folder while it is listed, the load exits with 75.
 - A Parquet partition may belong to a Delta table, so `ingest` looks for a Delta log above it. If

@@ -34,7 +34,7 @@ The second user may come on another night.
 | Keep the first user's key hash with the name | That ties an erased user to the name for good. |
 | **Keep one byte of that hash** | Chosen. Two bytes that differ prove two users, and one fits a 254th of all users. One pair in 254 waits for a third user, or for a load that has both. |
 
-The site log has that byte for each awaited name, and it becomes a mark once two users have had the name. Loads with `skip` set it too. So a site knows by
+The site log has that byte for two loads of each awaited name, and it [counts only while its load does](bug-corrected-keys-let-names-out.md). Loads with `skip` set it too. So a site knows by
 itself which of its awaited names may leave. [A separate mark](a-site-is-down.md) says which of them it is to send to an owner that was away.
 
 Two users with the same list still let it out, as they would any item. The first user may have been erased by then.

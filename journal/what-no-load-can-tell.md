@@ -65,6 +65,23 @@ without rows. But they can take the checksums' word away. A gap then costs a sou
 
 `tests/inputs/test_missing_parts.py` and `test_overlapping_exports.py` run the operator's steps.
 
+## What remains
+
+The last two mistakes of that table, and Spark's second append, [are now refused](judging-loads.md), with an option for the sound case. So is a lost part
+that would drop a user. In each case below, both histories have the same files, commands and stored state, and need different rows. Refusing both would refuse everyday use.
+
+| one history | the other | what settles it |
+| --- | --- | --- |
+| An addition, a first load or a `replace` has 19 bare parts, as the twentieth was lost or has yet to come. | Its job wrote 19. | A manifest, or `--parts` |
+| With `--assume-whole`, a full export lacks 5% of the users, as a part was lost. | They have left. | The same |
+| A folder has only `plays.parquet`, as a small `more.parquet` was lost. | The export is that file, and a few users have left. | The same |
+| Tuesday's addition repeats half of Monday's, or all of it and one late line. | Those users played those items again. | Ids of events, or loads that replace |
+| DuckDB ran twice, and dealt the lines into other files. | It ran once, on a log in which each event happened twice. | An empty folder for each run |
+| `Miles Davis\|John Coltrane` is one user's list, and neither name occurs elsewhere. | It is the title of a record that one user has played. | One item on each line. Unless the site is open, the name stays there until a second user has it. |
+| Two users have that same list. | Two users have played that record. | The same |
+| A loader of 0.10.0 seals a night whose export is absent, or adds a name that one user has. | An operator runs `rows seal --if-whole` or `dataset extend`, which send the same requests. | Upgrading the loader |
+| A loader before 0.8.0 makes a full load of files that lack a part. | A program stages a whole full load by the HTTP API. Neither sends a checksum. | The same |
+
 ## Other cases in which the evidence is gone
 
 | case | why the site cannot decide |

@@ -20,6 +20,12 @@ class BadInput(FarspanError, ValueError):
     exit_code = 2
 
 
+class Unfinished(BadInput):
+    """An export lacks files that its writer or copier may yet bring."""
+
+    exit_code = EXIT_RETRY
+
+
 class Forbidden(FarspanError):
     """The caller's credentials do not allow this."""
 
@@ -32,6 +38,10 @@ class NotFound(FarspanError):
 
     status = 404
     exit_code = 2
+
+
+class UnknownItem(BadInput, NotFound):
+    """A row has an item that the version lacks."""
 
 
 class Conflict(FarspanError):

@@ -130,6 +130,7 @@ def test_a_pivot_and_a_bag_of_words_are_not_long_tables():
         ({"user_id": [1, 2.0**60, 1, 1, 1]}, BadInput, "row 2: the user"),
         ({"item": ["a", "a", "", "a", "a"]}, BadInput, "row 3: the item"),
         ({"item": list("cbabd")}, NotFound, "'d'"),
+        ({"item": list("cbabd")}, BadInput, "'d'"),
         ({"count": [1, None, 1, 1, 1]}, BadInput, "finite"),
     ],
 )

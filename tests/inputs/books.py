@@ -26,6 +26,7 @@ class Run:
     as_of: date | None = None
     full: bool = False
     correct: bool = False
+    again: bool = False
     batch = False
 
     @property
@@ -126,7 +127,14 @@ class Books:
         return load.write
 
     def refusal(self, run):
-        return max(self._taken(run), self._overtaken(run))
+        return max(self._taken(run), self._overtaken(run), self._follows_full_load(run))
+
+    def _follows_full_load(self, run):
+        """An addition to a day whose full load may have its lines."""
+        if run.again or run.batch or run.op != "add" or not run.day:
+            return Refusal.NEVER
+        full = [w for w in self.writes if w.run.full and w.run.day == run.day]
+        return Refusal.ALWAYS if full and full[-1].rows else Refusal.NEVER
 
     def _taken(self, run):
         """An id's other lines need a correction, which must undo no other load."""

@@ -90,7 +90,13 @@ def test_a_cut_append_of_spark_is_refused(tmp_path, empty_files):
 
 
 @pytest.mark.parametrize(
-    "metrics", [{"numRemovedFiles": 1, "numAddedFiles": 1}, {"numDeletionVectorsAdded": 1}]
+    "metrics",
+    [
+        {"numRemovedFiles": 1, "numAddedFiles": 1},
+        {"numDeletionVectorsAdded": 1},
+        {"numDeletionVectorsAdded": 0, "numDeletionVectorsUpdated": 1},
+        {f"numDeletionVectors{kind}": 1 for kind in ("Added", "Updated", "Removed")},
+    ],
 )
 def test_a_cut_deletion_of_spark_is_refused(tmp_path, metrics):
     append(tmp_path, "ann", "bo")

@@ -28,7 +28,7 @@ def test_such_an_item_joins_the_catalogue_only_once_its_user_is_readmitted(conne
     rows, name, items = RowsClient(connection), f"d{history:d}", ("old", "both", "both", "own")
 
     def load(day):
-        options = {"unknown_items": "add", "load_id": f"of-{day}"}
+        options = {"unknown_items": "add", "load_id": f"of-{day}", "again": True}
         if history:
             data = lines(*items, at=[day] * 4)
             return ingest_history(connection, name, data, day_column="at", **options)

@@ -1,4 +1,4 @@
-"""The log entries of 0.10.0 keep their outcome, and its loads count for the present rules."""
+"""Earlier releases' log entries keep their outcome, and their loads count for today's rules."""
 
 from contextlib import contextmanager
 
@@ -10,16 +10,17 @@ from farspan.sitelog.table import Table
 from tests.inputs.site import TODAY, YESTERDAY, ago
 
 LINE = [("ann", "a", 1)]
+FIELDS = {"0.10.0": ("declared", "remembers", "by_loads"), "0.11.0": ("by_loads",)}
 
 
 @contextmanager
-def former_entries(monkeypatch, **asked):
+def former_entries(monkeypatch, release="0.10.0", **asked):
     """Without the fields that select the present rules."""
     propose = Table.propose
 
     def as_before(table, command, *arguments, **options):
-        fields = {name: False for name in ("declared", "remembers") if hasattr(command, name)}
-        if "declared" in fields and hasattr(command, "request"):
+        fields = {name: False for name in FIELDS[release] if hasattr(command, name)}
+        if "by_loads" in fields and hasattr(command, "request"):
             fields["request"] = replace(command.request, **asked)
         return propose(
             table, replace(command, **fields) if fields else command, *arguments, **options
@@ -76,3 +77,17 @@ def test_an_id_that_they_forgot_loaded_again(site, monkeypatch):
             site.load(LINE, op="add", load_id=load_id)
     restart(site)
     site.check(3 * LINE)
+
+
+def test_what_0_11_0_took_twice_stays_and_counts_for_a_third_load(site, monkeypatch):
+    site.declare(TODAY)
+    with former_entries(monkeypatch, "0.11.0"):
+        site.load(LINE, day=YESTERDAY, full=True)
+        site.load(LINE, op="add", load_id="night", day=YESTERDAY)
+        site.load(LINE, day=TODAY)
+        with pytest.raises(Conflict):
+            site.load(LINE, op="add", load_id="twice", day=YESTERDAY)
+    restart(site)
+    site.check(3 * LINE)
+    with pytest.raises(Conflict, match="--again"):
+        site.load(LINE, day=ago(2))

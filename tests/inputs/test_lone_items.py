@@ -23,7 +23,7 @@ def test_one_user_s_name_stays_at_the_site_however_often_it_is_loaded(site, day)
     site.declare(day)
     shared = [("ann", "new", 1), ("bo", "new", 2), ("bo", "a", 1)]
     for later in day, day and TODAY:
-        loaded = add(site, [*shared, ("ann", LIST, 1), ("ann", LIST, 2)], day=later)
+        loaded = add(site, [*shared, ("ann", LIST, 1), ("ann", LIST, 2)], day=later, again=True)
         assert (loaded.entries, loaded.left_out) == (3, {LIST: 2})
     assert site.client.catalogue("d") == [*KNOWN, "new"]
     assert site.client.awaited_items("d") == [LIST]
@@ -87,3 +87,51 @@ def test_an_empty_dataset_takes_an_empty_night_and_named_items_but_no_matrix(sit
     site.load(lines, unknown_items="add")
     assert site.client.create_dataset("d", items=[]).columns == 1
     site.check(lines)
+
+
+@with_and_without_days
+@pytest.mark.parametrize("how", ["corrected", "withdrawn", "dropped", "killed", "full"])
+def test_a_load_that_no_longer_counts_leaves_no_user_behind(site, gate, day, how):
+    first, second = {"load_id": "night", "day": day}, {"day": day}
+    site.declare(day)
+    if how == "killed":
+        gate.die_before("commit", add, site, [("ann", LIST, 1)], **first)
+    else:
+        add(site, [("ann", LIST, 1)], **first)
+    if how == "withdrawn":
+        site.load([], correct=True, **first)
+    if how == "dropped":
+        site.load([("bo", "a", 1)], full=True, day=day)
+    second |= {"corrected": first | {"correct": True}, "full": {"full": True}}.get(how, {})
+    add(site, [("eu-ann", LIST, 1)], **second)
+    assert site.client.catalogue("d") == KNOWN
+    assert add(site, [("cy", LIST, 1)], day=day).columns_added == 1
+
+
+def test_a_corrected_history_s_users_do_not_count_twice(site):
+    def add_days(*users):
+        data = table([(user, f"of-{user[-1]}", 1) for user in users])
+        data = data.append_column("at", [[YESTERDAY, TODAY]])
+        options = {"load_id": "log", "correct": True, "unknown_items": "add"}
+        ingest_history(site.connection, "d", data, day_column="at", **options)
+
+    site.declare(TODAY)
+    add_days("u1", "u2"), add_days("u1", "eu-u2")
+    assert site.client.catalogue("d") == KNOWN
+    add(site, [("cy", "of-1", 1)], day=TODAY)
+    assert site.client.catalogue("d") == [*KNOWN, "of-1"]
+
+
+def test_loads_that_overlapped_both_count_for_the_next(site, gate):
+    site.declare()
+    gate.before("commit", lambda: add(site, [("bo", "new", 1)]))
+    add(site, [("ann", "new", 1)])
+    assert add(site, [("bo", "new", 2)]).columns_added == 1
+
+
+def test_an_earlier_loader_s_users_are_joined_with_no_other_load_s(site):
+    site.declare()
+    add(site, [("ann", "new", 1)])
+    for tag in 1, 2, holders.SEVERAL:
+        asked = holders.Holders(np.array([tag], np.uint8), np.zeros(0, holders.MARK))
+        assert site.client.shareable("d", ["new"], asked) == [tag == holders.SEVERAL]

@@ -47,7 +47,10 @@ def test_a_full_load_drops_nobody_unless_its_files_are_trusted(site, load, day):
                 load(lines, shape, full=True, day=day, unknown_items="add")
     site.check(LINES)
     assert not site.ledger.open_loads and site.client.catalogue("d") == ["a", "b", "c"]
-    load(without(LINES, "u0"), reading={"trust_files": True}, full=True, day=day)
+    with pytest.raises(BadInput, match="--assume-whole"):
+        load(without(LINES, "u0"), reading={"trust_files": True}, full=True, day=day)
+    trusted = {"trust_files": True, "assume_whole": True}
+    load(without(LINES, "u0"), reading=trusted, full=True, day=day)
     site.check(without(LINES, "u0"))
 
 

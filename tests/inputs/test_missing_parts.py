@@ -1,4 +1,4 @@
-"""Files drop over a tenth of the users only if something shows that none of them is missing."""
+"""Files drop users only if something shows that none is missing, or their caller says so."""
 
 import json
 
@@ -7,15 +7,18 @@ import pytest
 from deltalake import write_deltalake
 
 from farspan.cli.ingest import describe
-from farspan.client import drops
+from farspan.client import drops, loading
 from farspan.client.history import ingest_any
 from farspan.errors import BadInput, Conflict
 from farspan.inputs.options import ReadOptions
+from tests.campaign.patience import insist
 from tests.inputs.site import TODAY, USERS, YESTERDAY, table, with_and_without_days, write_csv
 from tests.inputs.test_history import history
 from tests.inputs.test_truncation import checksums
+from tests.rows.support import destroy
 
 ALL = [(user, "a", 1) for user in USERS]
+WHOLE = ReadOptions(assume_whole=True)
 
 
 @pytest.fixture
@@ -37,8 +40,8 @@ def load(site, data, **options):
     return ingest_any(site.connection, "d", data, **options)
 
 
-def refused(count):
-    return pytest.raises(BadInput, match=f"lacks {count} of the 200 users.* --allow-drop")
+def refused(count, remedy="--allow-drop"):
+    return pytest.raises(BadInput, match=f"lacks {count} of the 200 users.* {remedy}$")
 
 
 def add_checksums(folder):
@@ -67,13 +70,15 @@ def test_a_full_load_does_not_drop_a_missing_part_s_users(site, export, day, nam
     assert len(site.rows()) == len(rows) - 50
 
 
-def test_a_tenth_goes_without_an_option_and_is_stated(site, export):
+def test_a_tenth_goes_on_the_caller_s_word_and_is_stated(site, export):
     site.declare()
     site.load(ALL)
     new = [(f"x{n}", "a", 1) for n in range(500)]
     with refused(21):
-        load(site, export(ALL[21:] + new), full=True)
-    loaded = load(site, folder := export(ALL[20:]), full=True, load_id="night")
+        load(site, export(ALL[21:] + new), full=True, options=WHOLE)
+    with refused(20, "--assume-whole"):
+        load(site, folder := export(ALL[20:]), full=True, load_id="night")
+    loaded = load(site, folder, full=True, load_id="night", options=WHOLE)
     assert "dropped the rows of 20 users" in describe(loaded, full=True)
     site.load(new)
     assert load(site, folder, full=True, load_id="night").dropped_rows is None
@@ -91,7 +96,6 @@ def test_erased_users_are_not_counted_and_a_program_s_table_is_whole(site, expor
 @pytest.mark.parametrize(
     ("name", "add_list"),
     [
-        ("part-{:05}.csv", add_checksums),
         ("plays_{:04}_part_00.csv", add_manifest),
         ("plays-{:05}-of-00002.csv", lambda folder: None),
     ],
@@ -119,8 +123,8 @@ def test_a_delta_log_lists_its_files_only_if_a_cut_would_show(site, tmp_path, co
     assert load(site, tmp_path, full=True, allow_drop=not counted).dropped_rows == 100
 
 
-@pytest.mark.parametrize("lost", [0, 2])
-def test_checksums_do_not_vouch_for_parts_with_a_gap(site, export, lost):
+@pytest.mark.parametrize("lost", [0, 2, 3])
+def test_checksums_do_not_show_that_no_part_is_missing(site, export, lost):
     site.declare()
     add_checksums(folder := export(ALL, "part-{:05}.csv", 4))
     load(site, folder, full=True)
@@ -179,6 +183,10 @@ def test_a_rerun_takes_back_no_missing_part(site, export, day, full):
         load(site, folder, **night)
     site.check(ALL)
     renamed = [(f"x{user}", "a", 1) for user in USERS]
+    if full:
+        with refused(200, "--assume-whole"):
+            load(site, export(renamed), **night)
+        night["options"] = WHOLE
     assert load(site, export(renamed), **night).dropped_rows == 200
     site.check(renamed)
 
@@ -220,3 +228,139 @@ def test_a_label_waits_for_a_full_load_that_a_correction_overlaps(site, export, 
     gate.before("commit", meanwhile)
     load(site, export(ALL), day=YESTERDAY, full=True, allow_drop=True, seal="night")
     site.check([*ALL, ("fixed", "a", 1), ("today", "a", 1)], site.cut(site.sealed("night").time_us))
+
+
+@with_and_without_days
+@pytest.mark.parametrize("name", ["part-{:05}.parquet", "part-{:05}.csv"])
+def test_bare_files_drop_nobody_and_need_no_option_for_that(site, export, day, name):
+    site.declare(day)
+    site.load(ALL[5:], day=day)
+    folder = export(ALL, name, 20)
+    assert load(site, folder, full=True, day=day).dropped_rows == 0
+    (folder / name.format(19)).unlink()
+    with refused(10, "--assume-whole"):
+        load(site, folder, full=True, day=day)
+    site.check(ALL)
+    assert load(site, folder, full=True, day=day, options=ReadOptions(parts=19)).dropped_rows == 10
+
+
+@pytest.mark.parametrize(("name", "any_number"), [("{}.parquet", True), ("{}.csv", False)])
+def test_a_number_of_parts_lists_only_files_that_would_show_a_cut(site, export, name, any_number):
+    site.declare()
+    site.load(ALL)
+    options = {"full": True, "options": ReadOptions(parts=2)}
+    if not any_number:
+        with refused(100):
+            load(site, export(ALL[:100], name), **options)
+    load(site, export(ALL[:100], name), allow_drop=not any_number, **options)
+    site.check(ALL[:100])
+
+
+@pytest.mark.parametrize("named", [False, True])
+@pytest.mark.parametrize(
+    ("name", "is_whole"),
+    [
+        ("plays.parquet", True),
+        ("plays-2027-01-05.parquet", True),
+        ("plays.csv", False),
+        ("part-00000.parquet", False),
+        ("data_0.parquet", False),
+    ],
+)
+def test_one_file_is_whole_if_it_would_show_a_cut_and_is_no_part(
+    site, export, named, name, is_whole
+):
+    site.declare()
+    site.load(ALL)
+    data = export(ALL[1:], name, 1) / (name if named else "")
+    if not is_whole:
+        with refused(1, "--assume-whole"):
+            load(site, data, full=True)
+    load(site, data, full=True, options=ReadOptions(assume_whole=not is_whole))
+    site.check(ALL[1:])
+
+
+def test_a_summary_file_speaks_for_a_part_without_rows_too(site, tmp_path):
+    site.declare()
+    site.load(ALL)
+    lines, footers = table(ALL[:100]), []
+    for name, part in ("0.parquet", lines), ("1.parquet", lines[:0]):
+        with pq.ParquetWriter(tmp_path / name, lines.schema, metadata_collector=footers) as writer:
+            for batch in filter(len, part.to_batches()):
+                writer.write_batch(batch)
+        footers[-1].set_file_path(name)
+    pq.write_metadata(lines.schema, tmp_path / "_metadata", metadata_collector=footers)
+    assert load(site, tmp_path, full=True).dropped_rows == 100
+
+
+@pytest.mark.parametrize("name", ["part-{:05}.csv", "plays.csv"])
+def test_a_rerun_of_bare_parts_takes_nobody_back_but_an_edited_file_may(site, export, name):
+    night, parts = {"load_id": "night", "correct": True}, 2 if "{" in name else 1
+    site.declare()
+    load(site, export(ALL, name, parts), **night)
+    if parts > 1:
+        with refused(1, "--assume-whole"):
+            load(site, export(ALL[1:], name, parts), **night)
+        night["options"] = WHOLE
+    assert load(site, export(ALL[1:], name, parts), **night).dropped_rows == 1
+
+
+def test_a_corrected_history_does_not_lose_a_day_with_its_partition(site, tmp_path):
+    def load_days():
+        return load(site, tmp_path, day_column="at", op="add", load_id="night", correct=True)
+
+    site.declare(TODAY)
+    for number, day in enumerate([YESTERDAY, TODAY]):
+        lines = history([(*line, day) for line in ALL[number::2]])
+        pq.write_table(lines, tmp_path / f"{number}.parquet")
+    load_days()
+    (tmp_path / "0.parquet").unlink()
+    with pytest.raises(BadInput, match="lacks 100 of the 100 users"):
+        load_days()
+    site.check(ALL)
+
+
+@pytest.mark.parametrize("lacks", [0, 3])
+def test_a_resumed_full_load_counts_only_the_users_that_it_drops(site, export, gate, lacks):
+    options = {"full": True, "load_id": "night", "options": WHOLE if lacks else ReadOptions()}
+    site.declare()
+    site.load(ALL)
+    gate.die_before(1, load, site, folder := export(ALL[lacks:]), **options)
+    site.load(meanwhile := [(f"x{n}", "a", 1) for n in range(60)])
+    assert load(site, folder, **options).dropped_rows == lacks
+    site.check(ALL[lacks:] + meanwhile)
+
+
+@with_and_without_days
+@pytest.mark.parametrize("asked", [{"full": True}, {"load_id": "monday", "correct": True}])
+def test_the_site_lets_no_earlier_loader_drop_a_user(site, export, monkeypatch, day, asked):
+    site.declare(day)
+    site.load(ALL, load_id="monday", day=day, seal="night")
+    monkeypatch.setattr(loading, "try_out", lambda *_: drops.Drops(allowed=False))
+    with pytest.raises(Conflict, match=r"would drop their rows.* --assume-whole"):
+        load(site, export(ALL[:-1]), day=day, seal="night", **asked)
+    site.check(ALL)
+    assert site.sealed("night") and not site.ledger.open_loads
+    load(site, export(other := [(user, "b", 2) for user in USERS]), day=day, **asked)
+    site.check(other)
+
+
+def test_bare_files_drop_no_user_who_came_just_after_the_loader_s_count(site, export, monkeypatch):
+    def check_drops(*arguments):
+        found = drops.check_drops(*arguments)
+        site.load([("new", "a", 1)])
+        return found
+
+    site.declare()
+    monkeypatch.setattr(loading, "check_drops", check_drops)
+    with pytest.raises(Conflict, match="would drop their rows"):
+        load(site, export(ALL), full=True)
+    site.check([("new", "a", 1)])
+
+
+def test_a_full_load_of_files_repairs_a_lost_file(site, export):
+    site.declare()
+    site.load(ALL)
+    destroy(site.nodes, site.service.store.state.files[next(iter(site.ledger.segments))])
+    insist("a full load", lambda: load(site, export(ALL), full=True))
+    site.check(ALL)

@@ -336,7 +336,7 @@ def run_nights(site, folder, nights):
     """Each is NAME@MONTH-DAY, and ends with + if it adds, or ! if it is full."""
     for word in nights.split():
         (name, day), op = word.strip("+!").split("@"), "add" if "+" in word else None
-        lines = [("ann", "a", int(day.replace("-", "")))]
+        lines = [("ann", "a", int(day.replace("-", "")))] + [("ann", "b", 0)] * bool(op)
         run_night(site, folder, name, lines, op=op, full="!" in word, as_of=f"2026-{day}")
 
 

@@ -75,3 +75,15 @@ def test_an_old_history_is_neither_added_again_nor_half_corrected(site, age):
         add("copy", 1)
     add("today", 0)
     site.check([("ann", "a", 3)])
+
+
+@pytest.mark.parametrize("load_id", [None, "monday"])
+def test_an_old_replace_s_lines_need_again_except_to_replace_them(site, age, load_id):
+    site.declare(TODAY)
+    site.load(LINES, load_id=load_id, day=ago(1))
+    age(TODAY)
+    for options in {"day": TODAY}, {"day": ago(1), "op": "add", "load_id": "late"}:
+        with pytest.raises(Conflict, match="--again"):
+            site.load(LINES, **options)
+    site.load(LINES, day=ago(1))
+    site.check(LINES)

@@ -66,6 +66,6 @@ def test_a_batch_adds_nothing_that_is_older_than_an_export(site, export):
 
 def test_a_mistyped_year_stops_no_addition(site):
     site.declare()
-    site.load([("ann", "a", 1)], as_of="2096-01-05")
+    site.load([("ann", "a", 5)], as_of="2096-01-05")
     site.load([("ann", "a", 1)], op="add", load_id="monday", as_of=TODAY)
-    site.check([("ann", "a", 2)])
+    site.check([("ann", "a", 6)])

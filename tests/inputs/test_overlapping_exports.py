@@ -1,8 +1,10 @@
 """Lines that may have happened again count again. These are the ways to say that they have not."""
 
 import pyarrow.parquet as pq
+import pytest
 
 from farspan.client.history import ingest_any
+from farspan.errors import Conflict
 from tests.inputs.site import TODAY, USERS, YESTERDAY, with_and_without_days
 from tests.inputs.test_history import history
 
@@ -38,7 +40,9 @@ def test_a_growing_log_counts_once_if_it_replaces_its_days(site, tmp_path):
 def test_a_full_load_of_a_day_takes_a_late_addition_back(site):
     site.declare(TODAY)
     site.load(ALL + LATER, day=TODAY, full=True, load_id="export")
-    site.load(LATER, op="add", day=TODAY, load_id="late")
+    with pytest.raises(Conflict, match=r"may count twice.* full load export;.* --again"):
+        site.load(LATER, op="add", day=TODAY, load_id="late")
+    site.load(LATER, op="add", day=TODAY, load_id="late", again=True)
     site.check(ALL + LATER + LATER)
     site.load(ALL + LATER, day=TODAY, full=True, load_id="export-again")
     site.check(ALL + LATER)

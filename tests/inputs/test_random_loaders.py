@@ -81,6 +81,7 @@ class Operator:
         chance, load_id = self.chance, f"load{len(self.runs)}"
         kind = chance.choice(["replace", "replace", "unnamed", "add", "add", "full", "full"])
         run = Run(self._lines(), None if kind == "unnamed" else load_id, full=kind == "full")
+        run = replace(run, again=kind == "add" and len(self.runs) % 3 > 0)
         self._run(replace(run, op="add" if kind == "add" else "replace", **self._date()))
 
     def rerun(self):

@@ -12,6 +12,7 @@ from itertools import count
 import pytest
 
 from farspan.errors import BadInput, Conflict, NotReady
+from farspan.inputs.options import ReadOptions
 from farspan.rows.table import labels
 from tests.inputs.books import Books, Open, Run
 from tests.inputs.site import USERS, ago, write_csv
@@ -25,6 +26,7 @@ REFUSALS = {  # by the option that overrides each
     "any_day": Conflict,
     "again": Conflict,
     "allow_drop": BadInput,
+    "assume_whole": BadInput,
 }
 
 
@@ -68,7 +70,7 @@ class Scheduler:
             earlier = self.chance.choice(self.books.writes[-3:]).run
             lines, night.op, night.full = earlier.lines, earlier.op, earlier.full
         if mishap == "partial" and self.window:  # only a day that has rows can lose some
-            self.site.load(lines, day=night.day)
+            self.site.load(lines, day=night.day, again=True)
             self._commit(Run(tuple(lines), day=night.day))
         parts = [lines[number::3] for number in range(2 if mishap == "partial" else 3)]
         (folder := self.folder / night.name).mkdir()
@@ -91,7 +93,8 @@ class Scheduler:
             assert bool(self.site.sealed(night.name)) == was_sealed
             if self.chance.random() < 0.6:
                 return
-            options[option] = True
+            is_reading = option == "assume_whole"
+            options |= {"options": ReadOptions(assume_whole=True)} if is_reading else {option: True}
         for _ in range(self.chance.choice([1, 2])):
             run_night(self.site, self.folder, night.name, **options)
         if night.lines:
@@ -107,17 +110,18 @@ class Scheduler:
             return ["allow_empty"]
         runs, adds = [write.run for write in self.books.writes], night.op == "add"
         later = [run for run in runs if run.as_of and run.as_of > night.day]
-        twins = [run for run in runs if run.lines == night.lines]
+        twins = [write for write in self.books.writes if write.run.lines == night.lines]
         stored = {user for user, _, _ in self._lines_of(night.day)}
         dropped = stored - {user for user, _, _ in night.lines} if night.full else ()
         if self.window:
-            repeats = any(run.day != night.day for run in twins)
+            repeats = any(w.run.day != night.day and (w.lines or adds) for w in twins)
         else:
-            repeats = adds and any(run.op == "add" for run in twins)
+            repeats = adds and bool(twins)
         needs = {
             "again": repeats,
             "any_day": any(not adds or run.op == "replace" for run in later),
             "allow_drop": 10 * len(dropped) > len(stored),
+            "assume_whole": 0 < 10 * len(dropped) <= len(stored),
         }
         return [option for option, needed in needs.items() if needed]
 

@@ -312,7 +312,10 @@ def test_a_day_takes_equal_lines_twice_only_on_the_caller_s_word(site, tmp_path,
     site.check([("ann", "a", 1)])
     add("hour-2", "meant", again=True), add("hour-1", "others", key_prefix="x")
     site.check([("ann", "a", 2), ("xann", "a", 1)])
-    for step in Drop("d", TODAY), Revive("d", date.min):  # as after a leap of the clocks
+    for step in (
+        Drop("d", TODAY, notes_days=True),
+        Revive("d", date.min),
+    ):  # as after a leap of the clocks
         site.call(site.service.store.table.propose(step))
     add("hour-1", "reloaded")
     site.check([("ann", "a", 1)])

@@ -1,4 +1,6 @@
-"""pandas leaves the files of an earlier write, whether the next one replaces or extends it."""
+"""Writers leave the files of an earlier write, whether the next one replaces or extends it."""
+
+import uuid
 
 import pandas as pd
 import pytest
@@ -7,6 +9,8 @@ from farspan.errors import BadInput
 from farspan.inputs.options import ReadOptions
 from farspan.inputs.sources import open_sources
 from tests.inputs.support import read
+
+SPARK, DUCKDB = "part-00000-{}-c000.snappy.parquet", "data_{}.parquet"
 
 
 def write(folder, users, plays=1, region="eu"):
@@ -43,3 +47,24 @@ def test_a_small_write_is_judged_by_all_its_lines(tmp_path):
     write(tmp_path, [-1, -101], region="d1")
     with pytest.raises(BadInput, match="would count twice"):
         open_sources(tmp_path, ReadOptions())
+
+
+def write_as(folder, name, users, plays=1):
+    frame = pd.DataFrame({"user": users, "item": "jazz", "plays": plays})
+    frame.to_parquet(folder / name.format(uuid.uuid4()))
+
+
+@pytest.mark.parametrize("name", [SPARK, DUCKDB])
+def test_a_second_write_of_spark_or_duckdb_is_refused(tmp_path, name):
+    write_as(tmp_path, name, range(900), 30)
+    write_as(tmp_path, name, range(800, 2000))
+    assert read(tmp_path)["800"] == {"jazz": 31}
+    write_as(tmp_path, name, range(899, -1, -1), 3)
+    with pytest.raises(BadInput, match=r"would count twice; .* --trust-files"):
+        read(tmp_path)
+
+
+def test_the_files_of_duckdb_s_threads_may_share_most_entries(tmp_path):
+    write_as(tmp_path, DUCKDB, range(900))
+    write_as(tmp_path, DUCKDB, range(1, 901))
+    assert read(tmp_path)["1"] == {"jazz": 2}

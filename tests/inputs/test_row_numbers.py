@@ -59,7 +59,7 @@ def test_other_options_say_what_is_meant(site):
     load(site, 3, 2, day=TODAY, load_id="today")
     load(site, 3, 3, day=TODAY, load_id="today", correct=True)
     load(site, 3, 40, day=TODAY, full=True)
-    load(site, 3, 500, day=TODAY, load_id="more", op="add")
+    load(site, 3, 500, day=TODAY, load_id="more", op="add", again=True)
     site.check(lines(3, 541))
 
 

@@ -142,7 +142,7 @@ async def test_only_days_in_the_window_are_asked_for(stage, monkeypatch):
     await stage.jobs["b"].wait_dataset_declared("e")
     await stage.back_up("b")
     for name, age in ("old", 4), ("new", 1):
-        await load(stage, name, "u", dataset="e", day=today - timedelta(age))
+        await load(stage, name, name, dataset="e", day=today - timedelta(age))
     await lose(stage)
     monkeypatch.setattr("farspan.rows.expiry.day_of", lambda _us: today + timedelta(2))
     await refused(stage, f"load new of {today - timedelta(1)}")

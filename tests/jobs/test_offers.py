@@ -10,6 +10,7 @@ import pytest
 from farspan import Client
 from farspan.errors import BadInput, Refused
 from farspan.jobs.api import JobRequest, Resume, SiteChange
+from farspan.runtime import popularity
 from farspan.specs import ModelSpec
 from tests.jobs.stage import COLUMNS, SITES, Blocking, on_stage
 from tests.support.site import eventually
@@ -132,3 +133,24 @@ async def test_an_heir_gives_new_items_no_columns_before_it_has_the_retired_owne
     await stage.jobs["b"].submit(JobRequest(model="n"), "j")
     assert await totals(stage, "j") == {"soul": 0, "pop": 0, "jazz": 2, "punk": 2}
     assert await stage.rows["c"].catalogue("e") == ["soul", "pop", "jazz", "punk"]
+
+
+@on_stage(policy="private")
+async def test_a_correction_takes_back_the_offer_of_a_name_that_one_user_has(stage):
+    await declare(stage, home="b")
+    await stage.stop("a")
+    await load(stage, "b", *both("jazz", "own"), load_id="night")
+    assert offered(stage, "b") == 2
+    await load(stage, "b", *both("jazz"), ("ann", "own"), load_id="night", correct=True)
+    await stage.stop("b")  # which ends the request that is on its way
+    await stage.start("b")
+    await stage.start("a")
+    await stage.jobs["b"].submit(JobRequest(model="n"), "j")
+    assert await totals(stage, "j") == {"soul": 0, "pop": 0, "jazz": 2}
+
+
+@on_stage(policy="open")
+async def test_a_plan_s_estimate_needs_no_items(stage):
+    await declare(stage, items=())
+    rows = stage.services("a").rows
+    assert (await popularity.shareable(rows.host, rows, "e")).items.sum() == 1

@@ -31,7 +31,7 @@ def test_the_script_goes_on_only_where_that_is_right(tmp_path):
         export("unfinished", "_temporary", "")
         export("calm", "_SUCCESS", "")
         script("boston", "failed", code=2)
-        script("boston", "unfinished", code=2)
+        script("boston", "unfinished", code=75)
         script("boston", "elsewhere", folder=tmp_path / "mistyped", code=2)
         script("boston", "calm", role="loader")
 

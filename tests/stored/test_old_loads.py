@@ -24,4 +24,4 @@ def test_an_old_load_is_known_by_its_stored_traces():
     first = replace(repeat, index=7, time_us=99, rows=2, entries=3, erased_rows=1)
     assert old_loads.repeated_by(ledger, repeat) == first
     for history in None, "week":
-        assert old_loads.have_added(ledger, replace(repeat, id="tuesday", history=history))
+        assert old_loads.would_double(ledger, replace(repeat, id="tuesday", history=history))

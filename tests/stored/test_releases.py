@@ -130,7 +130,8 @@ def test_a_private_window_goes_on_the_next_night(archive, tmp_path):
         owner = Client(federation.connect(SITES[0]))
         if HISTORY in {dataset.name for dataset in owner.rows.datasets()}:
             assert not owner.rows.sealed(HISTORY, HISTORY)
-            history = load_history(owner, date.fromisoformat(window["today"]), 2)
+            # By chance, an addition to another day has the one line of one of these days.
+            history = load_history(owner, date.fromisoformat(window["today"]), 2, again=True)
             assert [day.corrected for day in history.loads] == [True] * 2 and not history.seal_held
         if DATED in {dataset.name for dataset in owner.rows.datasets()}:
             assert add_to_shared_day(

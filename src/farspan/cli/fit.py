@@ -29,7 +29,7 @@ from farspan.cli.signals import ended_by_signals
 from farspan.cli.sim import ShapeOptions, running
 from farspan.config import MIN_NODES
 from farspan.disk import writing_to
-from farspan.errors import BadInput, Refused
+from farspan.errors import BadInput, Refused, Unfinished
 from farspan.inputs.options import ReadOptions
 from farspan.jobs.api import JobRequest
 from farspan.sim.processes import Nodes
@@ -161,7 +161,10 @@ def _read(
     from farspan.sim.fitting import read_inputs
 
     steps.show("reading", 0.0)
-    sources = [open_sources(file, reading) for file in files]
+    try:
+        sources = [open_sources(file, reading) for file in files]
+    except Unfinished as error:  # no scheduler runs this again
+        raise BadInput(str(error)) from None
     for line in readings([source for site in sources for source in site]):
         note(line)
     inputs = read_inputs(sources, k, columns, reading.index_base)

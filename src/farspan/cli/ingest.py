@@ -31,7 +31,7 @@ AsOfOption = Annotated[
         help="The export's date, or its date and time in UTC, which orders it among others.",
     ),
 ]
-Again = Annotated[bool, Option("--again", help="Add lines that another load has already added.")]
+Again = Annotated[bool, Option("--again", help="Count lines that another load has too.")]
 AllowDrop = Annotated[
     bool, Option("--allow-drop", help="Let a full load or a correction drop any number of users.")
 ]

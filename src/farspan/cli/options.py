@@ -148,6 +148,13 @@ def _reading(
     parts: Annotated[
         int | None, Option(min=1, help="Refuse an export that has another number of data files.")
     ] = None,
+    assume_whole: Annotated[
+        bool,
+        Option(
+            "--assume-whole",
+            help="No file is missing, so a load may drop up to a tenth of the users.",
+        ),
+    ] = False,
 ) -> ReadOptions:
     return checked(ReadOptions, **locals())
 

@@ -1,9 +1,10 @@
-"""Files that lack a part look like a smaller export, so a load of files may drop only a few users.
+"""Files that lack a part look like a smaller export, so they drop users only if they are whole.
 
-It may drop any number if its export lists its files, and none if one of them may be cut short.
+An export that lists its files may drop any number. On its caller's word, or as a single file that
+would show a cut, it may drop a tenth. Other files drop nobody, and the site holds them to that.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from datetime import date
 from itertools import pairwise
 from typing import NamedTuple
@@ -21,51 +22,73 @@ PAGE_KEYS = 2**15
 MOST_DROPPED = 0.1  # of the users that the dataset has at this site, or in a window, in those days
 
 
+class Drops(NamedTuple):
+    allowed: bool  # the load's `may_drop`
+    by_day: Mapping[date | None, int] = {}  # how many users' rows it would drop or take back
+
+
+class _Count(NamedTuple):
+    stored: int = 0  # users that have rows in the load's day
+    dropped: int = 0
+    lost: int = 0  # for a correction, less the users that it puts in the place of wrong ones
+
+
 def has_files(sources: Sequence[Source]) -> bool:
     return any(each.identity for each in sources)
 
 
-class _Count(NamedTuple):
-    stored: int  # users that have rows in the load's day
-    dropped: int
-    lost: int  # for a correction, less the users that it puts in the place of wrong ones
-
-
-def count_dropped(
+def check_drops(
     client: RowsClient,
     dataset: str,
     trials: Sequence[Load],
     lines_of: Callable[[Load], Staged],
     sources: Sequence[Source],
     allow_drop: bool,
-) -> dict[date | None, int]:
-    """How many users' rows a load would drop or take back, in each day where it can.
-
-    Raises BadInput if its sources, which must have been read, may lack them by mistake.
-    """
+) -> Drops:
+    """Raises BadInput if the sources, which must have been read, may lack users by mistake."""
     loads = [load for load in trials if not load.committed and (load.full or load.corrects)]
     counts = {load.day: _count(client, dataset, load, lines_of(load)) for load in loads}
     dropped = {day: count.dropped for day, count in counts.items()}
+    files = [each for each in sources if each.identity]
+    is_whole = all(e.listed or e.stated_whole or (e.alone and e.checks_itself) for e in files)
     if allow_drop or not any(dropped.values()):
-        return dropped
+        return Drops(allow_drop or is_whole, dropped)
     if doubt := min(sources[0].doubts, default=None):
         raise BadInput(
             f"this load would drop stored rows, and {doubt}; copy it again, or if it is whole, "
             "pass --trust-files"
         )
-    # Lines may move between days, so those count together. One without lines is withdrawn.
-    days = [load.day for load in loads if load.content != NO_LINES]
-    stored, lacked, lost = map(
-        sum, zip(_Count(0, 0, 0), *map(counts.__getitem__, days), strict=True)
+    if all(each.listed for each in files) or all(load.content == NO_LINES for load in trials):
+        return Drops(True, dropped)
+    # Lines may move between days, so those count together. One file cannot have lost a whole day.
+    alone = files[0].alone
+    days = [load.day for load in loads if not (alone and load.content == NO_LINES)]
+    count = _Count(*map(sum, zip(*(counts[day] for day in days), strict=True)))
+    if count.lost > MOST_DROPPED * count.stored:
+        raise _refusal(dataset, days, count, "if those rows should go, pass --allow-drop")
+    if not (is_whole or _only_mends(loads, alone, count)):
+        remedy = "give the number of files with --parts, or if none is missing, pass --assume-whole"
+        raise _refusal(dataset, days, count, remedy)
+    return Drops(True, dropped)
+
+
+def _only_mends(loads: Sequence[Load], alone: bool, count: _Count) -> bool:
+    """Whether it is a correction that shows no sign of a lost part.
+
+    One that is not full takes back only its original's lines, and may be a file edited by hand.
+    """
+    if any(load.full for load in loads):
+        return all(load.corrects for load in loads) and alone and count.lost <= 0
+    return alone or count.lost <= 0
+
+
+def _refusal(dataset: str, days: Sequence[date | None], count: _Count, remedy: str) -> BadInput:
+    where = f"in these {len(days)} days" if days[1:] else f"on {days[0]}" if days[0] else "here"
+    return BadInput(
+        f"this load lacks {count.dropped:,} of the {count.stored:,} users that dataset {dataset} "
+        f"has {where}, and would drop their rows; no manifest shows that it has all its files, so "
+        f"look for a missing part, or {remedy}"
     )
-    if lost > MOST_DROPPED * stored and not all(e.listed for e in sources if e.identity):
-        where = f"in these {len(days)} days" if days[1:] else f"on {days[0]}" if days[0] else "here"
-        raise BadInput(
-            f"this load lacks {lacked:,} of the {stored:,} users that dataset {dataset} has "
-            f"{where}, and would drop their rows; no checksums or manifest show that it has all "
-            "its files, so look for a missing part, or if those rows should go, pass --allow-drop"
-        )
-    return dropped
 
 
 def _count(client: RowsClient, dataset: str, load: Load, staged: Staged) -> _Count:
@@ -83,9 +106,4 @@ def _key_ranges(load: Load, staged: Staged) -> Iterator[KeyRange]:
         buckets = hashes // np.uint64(2**64 // BUCKETS)
         for start, stop in pairwise(sorted({first, *buckets[PAGE_KEYS::PAGE_KEYS].tolist(), last})):
             own = hashes[buckets.searchsorted(start) : buckets.searchsorted(stop)]
-            yield KeyRange(
-                hashes=own.tolist(),
-                buckets=(start, stop),
-                day=load.day,
-                load=None if load.full else load.id,
-            )
+            yield KeyRange.of(load, (start, stop), own.tolist(), load.since_us)

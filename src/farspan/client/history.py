@@ -14,7 +14,7 @@ from msgspec import Struct, structs
 
 from farspan.client import loading, streams
 from farspan.client.connection import Connection
-from farspan.client.drops import count_dropped, has_files
+from farspan.client.drops import Drops, check_drops, has_files
 from farspan.client.loading import Loaded, OnProgress, Run, Skipped
 from farspan.client.new_items import add_unknown_items
 from farspan.client.rows import RowsClient
@@ -143,22 +143,26 @@ def _save(
         days=[each for each in declared_days if each.day in days],
         first_day=first,
         again=run.again,
+        any_day=run.any_day,
     )
     trial = partial(client.begin_history, dataset, request, trial=True)
     unlike = loading.false_repeats(client, dataset, run, trial, lambda load: lines_of(load.day))
     request = structs.replace(request, unlike=unlike)
-    may_drop, dropped = (run.full or run.correct) and has_files(sources), {}
-    if may_drop or width > columns.count:  # new items stay for good
+    drops = Drops(allowed=run.full or run.correct)
+    counts = drops.allowed and has_files(sources)
+    if counts or width > columns.count:  # new items stay for good
         trials = client.begin_history(dataset, request, trial=True)
-        if may_drop:
-            dropped = count_dropped(
+        if counts:
+            drops = check_drops(
                 client, dataset, trials, lambda load: lines_of(load.day), sources, run.allow_drop
             )
     parts = ((day, lines_of(day)) for day in days)
-    added = add_unknown_items(client, dataset, columns, width, parts)
+    added = add_unknown_items(client, dataset, columns, width, parts, *run.replaced(days))
     if columns.held.size or added.waits_for_owner:
         skipped = {day: Skipped.of(lines_of(day)) for day in days}
-    request = structs.replace(request, columns=client.dataset(dataset).columns)
+    request = structs.replace(
+        request, columns=client.dataset(dataset).columns, may_drop=drops.allowed
+    )
     begun = client.begin_history(dataset, request)
     taken = {load.day for load in begun}  # midnight may have passed at the site since
     expired = sum(len(lines) for day in days.keys() - taken for lines in days[day])
@@ -168,7 +172,7 @@ def _save(
         for before, load in zip(begun, saved, strict=True)
         if load.day in days or load.corrects
     ]
-    loads = [structs.replace(each, dropped_rows=dropped.get(each.day)) for each in loads]
+    loads = [structs.replace(each, dropped_rows=drops.by_day.get(each.day)) for each in loads]
     held = loading.is_held(client, dataset, run.seal)
     return History(dataset, loads, expired, added.columns, [], held, added.waits_for_owner)
 

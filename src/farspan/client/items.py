@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from farspan.client.connection import Connection
 from farspan.client.rows import RowsClient
-from farspan.errors import BadInput, NotFound
+from farspan.errors import BadInput, UnknownItem
 from farspan.rows.api import Meant
 from farspan.rows.texts import check_list
 from farspan.specs import Cut
@@ -134,7 +134,7 @@ class ItemNames:
         unknown = np.flatnonzero((columns < 0) | (columns >= self.width))
         if len(unknown) and not allow_unknown:
             item = given[unknown[0]]
-            raise NotFound(f"item {item!r} is not among the version's {self.width} items")
+            raise UnknownItem(f"item {item!r} is not among the version's {self.width} items")
         columns, places = columns.astype(np.int64), dict[Item, int]()
         columns[unknown] = [places.setdefault(given[i], self.width + len(places)) for i in unknown]
         return columns

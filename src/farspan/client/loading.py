@@ -1,7 +1,7 @@
 """Loads files, matrices and tables into a dataset. A job sees all of a load, or none of it."""
 
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from datetime import date, time
 from functools import partial
 from itertools import chain
@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from farspan.client import streams
 from farspan.client.connection import Connection
-from farspan.client.drops import count_dropped, has_files
+from farspan.client.drops import Drops, check_drops, has_files
 from farspan.client.new_items import add_unknown_items
 from farspan.client.rows import RowsClient, as_day, as_export_date, random_id
 from farspan.errors import BadInput, Conflict, Unavailable
@@ -92,8 +92,9 @@ class Run(Struct, frozen=True, kw_only=True):
     unknown_items: UnknownItems = "refuse"
     same_users: bool | None = None
     night: bool = False
-    seen_index: int | None = None  # both as in `LoadRequest`
+    seen_index: int | None = None  # all three as in `LoadRequest`
     unlike: tuple[str, ...] = ()
+    may_drop: bool = False
 
     def __post_init__(self) -> None:
         for name, choices in ("op", get_args(Op)), ("unknown_items", get_args(UnknownItems)):
@@ -119,6 +120,10 @@ class Run(Struct, frozen=True, kw_only=True):
                 "an erasure has no date, so leave out --as-of; "
                 "its keys stay out of every load until `farspan rows readmit`"
             )
+
+    def replaced(self, days: Iterable[date | None]) -> tuple[str | None, tuple[date | None, ...]]:
+        """The load that it takes the place of, and those of its days whose rows it drops."""
+        return self.load_id if self.correct else None, tuple(days) if self.full else ()
 
     @property
     def lasts(self) -> bool:
@@ -163,17 +168,17 @@ def ingest(
 
     The same lines under the same `load_id` are loaded once. Other lines are an error, unless
     `correct` puts them in the place of the first. An addition must have an id. Without one, every
-    call that ends is a new load. Lines that another id has added are added only with `again`.
+    call that ends is a new load. Lines that would count twice need `again`.
     `replay` says that it repeats a load which a restore has lost.
 
     A dataset with a window needs the `day` that the load is of. Folders such as `day=2027-01-05`
     must agree with it, unless `any_day`. Without a window, `as_of` is the date of the export, or
     its date and time. Unless `any_day`, it then replaces no rows of a later export, and an addition
-    must be later than every export that has replaced rows. A `night` must have a date, and in a
-    window, lines that no other day has.
+    must be later than every export that has replaced rows. A `night` must have a date.
 
-    After a `full` load, the rows that it lacks are gone: from that day, if it has one. Files that
-    would drop over a tenth of the users need checksums, a manifest or `allow_drop`.
+    After a `full` load, the rows that it lacks are gone: from that day, if it has one. Files drop
+    users only if they show that they are whole, as by a manifest. Otherwise `assume_whole` among
+    the `options` lets them drop a tenth, and `allow_drop` any number.
 
     A matrix's keys are `key_prefix` and its row numbers. It replaces stored rows with those keys
     only if `same_users` says that they are of the same users. By default, they are if they come
@@ -230,12 +235,14 @@ def ingest(
         trial = partial(begin, client, dataset, staged, run, trial=True)
         unlike = false_repeats(client, dataset, run, lambda: [trial()], lambda load: staged)
         run = replace(run, unlike=unlike)
-        dropped = try_out(client, dataset, staged, run)
+        drops = try_out(client, dataset, staged, run)
+        run = replace(run, may_drop=drops.allowed)
         parts = [(run.day or run.as_of, staged)]
-        added = add_unknown_items(client, dataset, columns, staged.width, parts)
+        replaced = run.replaced([run.day])
+        added = add_unknown_items(client, dataset, columns, staged.width, parts, *replaced)
         loaded = save(client, dataset, staged, run, on_progress)
         loaded = replace(loaded, columns_added=added.columns, waits_for_owner=added.waits_for_owner)
-        return replace(loaded, readings=chosen, dropped_rows=dropped)
+        return replace(loaded, readings=chosen, dropped_rows=drops.by_day.get(run.day))
 
 
 def keep_op(correction: Run, earlier: Sequence[Load]) -> Run:
@@ -329,25 +336,21 @@ def false_repeats(
     return tuple(load.id for load in repeated if differs(load))
 
 
-def try_out(client: RowsClient, dataset: str, staged: Staged, run: Run) -> int | None:
-    """Raise what the site would, before anything is changed. Even new items stay for good.
-
-    Returns `Loaded.dropped_rows`.
-    """
+def try_out(client: RowsClient, dataset: str, staged: Staged, run: Run) -> Drops:
+    """Raise what the site would, before anything is changed. Even new items stay for good."""
     if run.full and not len(staged):
         raise BadInput("a full load without a single row would remove every row")
     missing = missing_rows(staged.sources) if run.correct else None
-    may_drop = (run.full or run.correct) and has_files(staged.sources)
-    if missing or may_drop or staged.width > staged.columns.count:
+    counts = (run.full or run.correct) and has_files(staged.sources)
+    if missing or counts or staged.width > staged.columns.count:
         load = begin(client, dataset, staged, run, trial=True)
         if missing and load.corrects and not load.committed:
             raise missing
-        if may_drop:
-            days = count_dropped(
+        if counts:
+            return check_drops(
                 client, dataset, [load], lambda load: staged, staged.sources, run.allow_drop
             )
-            return days.get(load.day)
-    return None
+    return Drops(allowed=run.full or run.correct)
 
 
 def missing_rows(sources: Sequence[Source]) -> BadInput | None:
@@ -408,9 +411,11 @@ def is_held(client: RowsClient, dataset: str, label: str | None) -> bool:
 
 
 def save_nothing(client: RowsClient, dataset: str, run: Run) -> None:
-    """Give an id without a load an empty one, which any later lines of that id must correct."""
-    if not client.loads(dataset, run.load_id):
-        save(client, dataset, Staged([], Columns(0), run.op), replace(run, seen_index=0))
+    """Give an id with no committed load an empty one, which its later lines must correct."""
+    earlier = client.loads(dataset, run.load_id)
+    if not any(load.committed for load in earlier):
+        run = replace(run, seen_index=max((load.index for load in earlier), default=0))
+        save(client, dataset, Staged([], Columns(0), run.op), run)
 
 
 def check_not_ahead(client: RowsClient, dataset: str, day: date) -> None:
@@ -436,6 +441,7 @@ def begin(client: RowsClient, dataset: str, staged: Staged, run: Run, trial: boo
         as_of_time=run.as_of_time,
         any_day=run.any_day,
         again=run.again,
+        may_drop=run.may_drop,
         correct=run.correct,
         full=run.full,
         seal=run.seal,

@@ -45,10 +45,13 @@ from farspan.rows.api import (
     Width,
 )
 from farspan.rows.batch import WAITING, Batch
+from farspan.rows.holders import MARK, Holders
 from farspan.rows.texts import Texts, TextsLike
 
 OWNER_S = 30.0  # a node stays silent while it asks another site
 SLOW_BYTES_PER_S = 1e6  # a node may stay silent for longer while it stores a large batch
+
+NO_HOLDERS = Holders(np.zeros(0, np.uint8), np.zeros(0, MARK))
 
 T = TypeVar("T")
 
@@ -176,14 +179,14 @@ class RowsClient:
         return list(self._all_names(url("datasets", name, "awaited")))
 
     def await_items(
-        self, name: str, items: TextsLike, holders: bytes = b"", verbatim_ids: bool = False
+        self, name: str, items: TextsLike, holders: Holders = NO_HOLDERS, verbatim_ids: bool = False
     ) -> list[int | None]:
         """Each name's number among those that entries wait for, or None if it needs none."""
         path, pages = url("datasets", name, "awaited"), _names(items, holders, verbatim_ids)
         return [n for page in pages for n in self._call("POST", path, list[int | None], json=page)]
 
-    def shareable(self, name: str, items: TextsLike, holders: bytes) -> list[bool]:
-        """Whether a load may show each new name to other sites, given a tag of its users."""
+    def shareable(self, name: str, items: TextsLike, holders: Holders) -> list[bool]:
+        """Whether a load may show each new name to other sites, given who has it."""
         path, pages = url("datasets", name, "shareable"), _names(items, holders)
         return [may for page in pages for may in self._call("POST", path, list[bool], json=page)]
 
@@ -534,10 +537,17 @@ def _not_ahead(day: date | str | None) -> Iterator[None]:
         raise
 
 
-def _names(items: TextsLike, holders: bytes, verbatim: bool = False) -> Iterator[Names]:
+def _names(items: TextsLike, holders: Holders, verbatim: bool = False) -> Iterator[Names]:
     for page in _pages(0, Texts.of(items)):
-        own = holders[page.first : page.first + len(page.names)]
-        yield Names(names=page.names, holders=own, verbatim=verbatim)
+        own = slice(page.first, page.first + len(page.names))
+        yield Names(
+            names=page.names,
+            holders=holders.tags[own].tobytes(),
+            verbatim=verbatim,
+            marks=holders.marks[own].tobytes(),
+            corrects=holders.corrects,
+            full_days=holders.full_days,
+        )
 
 
 def _pages(first: int, texts: Texts) -> Iterator[Items]:

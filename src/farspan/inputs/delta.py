@@ -60,7 +60,7 @@ def open_delta(folder: File, options: ReadOptions, chosen: Mapping[str, str | No
     periods = list(filter(is_period, metadata.partition_columns))
     name, schema = f"{name} (version {table.version()})", pa.schema(table.schema().to_arrow())
     source = open_batches(name, schema, batches, options, folder.partitions, periods)
-    return replace(source, partitions=held, listed=counted and not chosen)
+    return replace(source, partitions=held, listed=counted and not chosen, checks_itself=counted)
 
 
 def _equals(field: pa.Field, text: str | None) -> str:

@@ -18,11 +18,12 @@ if TYPE_CHECKING:
 COMMIT = r"\d{20}\.json"
 CHECKPOINT = r"\d{20}\.checkpoint(\.\d{10}\.(?P<parts>\d{10})|\..+)?\.(parquet|json)"
 COMPACTED = r"\d{20}\.(?P<last>\d{20})\.compacted\.json"
+VECTORS = "numDeletionVectors"  # stands for the three metrics that `_vectors` joins
 COUNTED = [  # a commit's metrics, and the kinds of line that they count
     (r"num(target)?(files|addedfiles|filesadded|restoredfiles?)", ("add", "cdc")),
     (r"num(target)?(removedfiles?|filesremoved)", ("remove",)),
-    (r"num(target)?deletionvectorsadded", ("add",)),
-    (r"num(target)?deletionvectorsadded", ("remove",)),
+    (VECTORS.lower(), ("add",)),
+    (VECTORS.lower(), ("remove",)),
 ]
 CUT = "so the log is cut short; copy it again, or if it is whole, pass --trust-files"
 
@@ -84,6 +85,7 @@ def _check_commit(commit: File, trusted: bool) -> bool:
     # Spark counts the files without rows that it has written, but gives them no line.
     if "numFiles" in metrics and int(metrics.get("numOutputRows", -1)) in range(_rows(actions) + 1):
         del metrics["numFiles"]
+    metrics[VECTORS] = _vectors(metrics)
     for metric, stated in {} if trusted else metrics.items():
         for pattern, kinds in COUNTED:
             if not re.fullmatch(pattern, metric.replace("_", "").lower()):
@@ -93,6 +95,18 @@ def _check_commit(commit: File, trusted: bool) -> bool:
                     f"{commit} has {found} of the {stated} lines that its {metric} counts, {CUT}"
                 )
     return counted
+
+
+def _vectors(metrics: dict[str, Any]) -> int:
+    """How many files have a new deletion vector, at least. Each is removed and added again.
+
+    Spark counts an updated vector apart. Another writer may count it as added and removed too.
+    """
+    counts = {name.replace("_", "").lower().replace("target", ""): n for name, n in metrics.items()}
+    added, updated, removed = (
+        int(counts.get(VECTORS.lower() + kind, 0)) for kind in ("added", "updated", "removed")
+    )
+    return added + updated - min(added, updated, removed)
 
 
 def _rows(actions: list[Action]) -> int:

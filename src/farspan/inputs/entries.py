@@ -66,6 +66,9 @@ class Source:
     counts_from_0: bool = False  # an svmlight file's size line says so, unless an option does
     size_bytes: int = 0  # of its file
     listed: bool = False  # as in `File`
+    checks_itself: bool = False  # its format would show a cut
+    alone: bool = False  # it is its load's only file or table, and is not named like one part
+    stated_whole: bool = False  # its caller says that its load lacks no file
     small: bool = False  # it has a few chunks at most, and is worth a thread of its own
 
 

@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 from pyarrow.fs import FileType
 
-from farspan.errors import BadInput
+from farspan.errors import BadInput, Unfinished
 from farspan.inputs import partitions, unfinished
 from farspan.inputs.files import File, locate
 from farspan.inputs.manifests import Manifest, check_listed, manifests_in
@@ -42,7 +42,6 @@ SYSTEM = (
     r"lost\+found|\$RECYCLE\.BIN|System Volume Information|[#@](recycle|eaDir)|__MACOSX"
     r"|Thumbs\.db|desktop\.ini"
 )
-NUMBERED_PART = r"part-(?:[mr]-)?(\d+)"  # Hadoop and Spark count from 0
 HIDDEN = rf"\..*|_[^=]*|.*_\$folder\$|{SYSTEM}"
 NO_DATA = (
     r"_SUCCESS.*|_(common_)?metadata|_(started|committed)_.*|.*_\$folder\$"
@@ -87,7 +86,7 @@ class Walker:
         self._hidden = None
         found = list(self._walk(self._below_partitions(root), kind := root.type(), named=True))
         if not found and (root / SUCCESS).type() != FileType.File:
-            raise BadInput(f"the folder {root} has no files")
+            raise Unfinished(f"the folder {root} has no files")
         if not found and self._hidden:
             raise _only_hidden(root, self._hidden)
         if self.empty and self._needs_markers:
@@ -160,7 +159,7 @@ class Walker:
             unfinished.check_finished(place, listing)
             if gone := part_gone(place, listing):
                 if all(f".{name}.crc" in listing for name in _shown(place, listing)):
-                    raise BadInput(f"{gone}; copy it again, or to load without it, remove those")
+                    raise Unfinished(f"{gone}; copy it again, or to load without it, remove those")
                 self.doubts.add(gone)  # another file may have been joined from the parts
             manifests = manifests_in(place, listing)
             for manifest in manifests:
@@ -186,7 +185,8 @@ class Walker:
             listed = _listed(place, listing, manifests) if lists else set()
             for file, delta in found:
                 listed_bytes = sizes.get(file.path, file.listed_bytes)
-                file = replace(file, listed=file.path in listed, listed_bytes=listed_bytes)
+                is_listed = file.path in listed or (lists and _is_spanned(file, manifests))
+                file = replace(file, listed=is_listed, listed_bytes=listed_bytes)
                 yield Found(file, delta)
         else:
             wrong = "does not exist" if kind == FileType.NotFound else "is not a regular file"
@@ -261,14 +261,13 @@ def may_have_failed(finding: str) -> BadInput:
 def _listed(
     folder: File, names: Collection[str], manifests: Iterable[Manifest]
 ) -> set[PurePosixPath]:
-    """The files that would be missed. Checksums and `-of-00003` say nothing of other folders.
+    """The files that would be missed. A name with `-of-00003` says nothing of other folders."""
+    shards = {folder.path / name for name in names if unfinished.shard_of(name)}
+    return shards.union(*(each.listed for each in manifests))
 
-    A gap in the parts' numbers may be a part that was lost along with its checksums.
-    """
-    numbers = {int(found[1]) for name in names if (found := re.match(NUMBERED_PART, name))}
-    summed = names if numbers == set(range(len(numbers))) else ()
-    own = (name for name in names if f".{name}.crc" in summed or unfinished.shard_of(name))
-    return {folder.path / name for name in own}.union(*(each.listed for each in manifests))
+
+def _is_spanned(file: File, manifests: Iterable[Manifest]) -> bool:
+    return any(file.path.suffix in each.endings for each in manifests)
 
 
 def _shown(folder: File, listing: Mapping[str, FileType]) -> dict[str, FileType]:

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import msgspec
 from pyarrow.fs import FileType
 
-from farspan.errors import BadInput
+from farspan.errors import BadInput, Unfinished
 from farspan.inputs.files import File
 from farspan.inputs.unfinished import Commit, series_of
 
@@ -21,6 +21,7 @@ class Manifest(NamedTuple):
     listed: set[PurePosixPath]
     covers: Callable[[File], bool]  # whether a file is of this export, and so must be on a list
     sizes: Mapping[PurePosixPath, int | None] = {}  # in bytes
+    endings: Collection[str] = ()  # it lists every file with such an ending that has rows
 
 
 class _Meta(msgspec.Struct, frozen=True):
@@ -56,7 +57,7 @@ def check_listed(
             continue  # another export wrote this partition
         name = manifest.file.path.name
         if missing := listed - files.keys():
-            raise BadInput(
+            raise Unfinished(
                 f"{folder} lacks {min(missing).relative_to(folder.path)}, which its {name} lists, "
                 "so it is unfinished; wait for the others, or to load just these, name them"
             )
@@ -100,7 +101,9 @@ def _of_parquet(file: File) -> Iterator[Manifest]:
     names = {summary.row_group(at).column(0).file_path for at in range(summary.num_row_groups)}
     if listed := {file.path.parent / name for name in names if name}:
         ends = {path.suffix for path in listed}
-        yield Manifest(file, listed, lambda f: f.path.suffix in ends and footer(f).num_rows > 0)
+        yield Manifest(
+            file, listed, lambda f: f.path.suffix in ends and footer(f).num_rows > 0, endings=ends
+        )
 
 
 def _of_databricks(folder: File, names: Sequence[str]) -> Iterator[Manifest]:

@@ -32,6 +32,7 @@ class ReadOptions(Spec, frozen=True, kw_only=True):
     verbatim_ids: bool = False  # accept ids that look damaged, such as 7.0 and \N
     trust_files: bool = False  # what only may be cut short or written twice is not
     parts: Annotated[int, Meta(ge=1)] | None = None  # how many files the export has
+    assume_whole: bool = False  # no file is missing, though nothing in the export shows that
 
     def __post_init__(self) -> None:
         for name in "user_column", "item_column", "value_column", "day_column":

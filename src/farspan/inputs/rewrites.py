@@ -1,11 +1,11 @@
 """Tells an export that was written again from one that was appended to.
 
-pandas and pyarrow draw new file names for each write of a partitioned table, and leave the earlier
+pandas, pyarrow, Spark and DuckDB draw new file names for each write, and may leave the earlier
 files in place. So only the lines tell: a second write of one export has most of them again.
 """
 
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 
 import numpy as np
@@ -14,8 +14,11 @@ import pyarrow as pa
 from farspan.errors import BadInput
 from farspan.inputs.entries import Source
 from farspan.inputs.ids import Hashes, as_texts, hash_texts, scramble
+from farspan.inputs.threads import map_ahead
 
-ARROW_PART = r"(?P<folder>.*/|)(?P<write>[\da-f]{32})-\d+\.parquet"
+UUID = r"[\da-f]{8}(?:-[\da-f]{4}){3}-[\da-f]{12}"
+# pyarrow and Spark draw one id for all files of a write.
+WRITES = (r"(?P<id>[\da-f]{32})-\d+\.parquet", rf"part-\d{{5,}}-.*(?P<id>{UUID}).*[-.]c\d{{3}}\..*")
 SAMPLE = 256  # entries of each write
 
 Write = list[tuple[Source, int]]  # its files, each with the number of its folder
@@ -26,6 +29,7 @@ def check_written_once(sources: Sequence[Source]) -> None:
 
     Values do not count, since the second write may have corrected them.
     """
+    _check_no_twins(sources)
     if not (writes := _sharing_folders(sources)):
         return
     samples = list(map(_sample, writes))
@@ -46,12 +50,39 @@ def check_written_once(sources: Sequence[Source]) -> None:
                 )
 
 
+def _check_no_twins(sources: Sequence[Source]) -> None:
+    """DuckDB draws an id for each file. Files of one write may share entries, but hardly all."""
+    series = defaultdict[str, list[Source]](list)
+    for source in sources:
+        folder, _, name = source.name.rpartition("/")
+        if source.kind == "table" and re.search(UUID, name) and not _write_of(name):
+            series[f"{folder}/{re.sub(UUID, '', name)}"].append(source)
+    for files in (each for each in series.values() if len(each) > 1):
+        seen: dict[int, Source] = {}
+        for file, total in zip(files, map_ahead(_sum_of, files), strict=True):
+            if total and (other := seen.setdefault(total, file)) is not file:
+                raise BadInput(
+                    f"{other.name} and {file.name} have the same users and items, so they may be "
+                    "one export that would count twice; remove the older write's files, or to sum "
+                    "both, pass --trust-files"
+                )
+
+
+def _sum_of(source: Source) -> int:
+    return sum(int(hashes.sum()) for hashes in _hashes(source, np.uint64(0))) % 2**64
+
+
+def _write_of(name: str) -> str | None:
+    return next((found["id"] for each in WRITES if (found := re.fullmatch(each, name))), None)
+
+
 def _sharing_folders(sources: Sequence[Source]) -> list[Write]:
     writes, folders = dict[str, Write](), dict[str, int]()
     for source in sources:
-        if name := re.fullmatch(ARROW_PART, source.name):
-            folder = folders.setdefault(name["folder"], len(folders))
-            writes.setdefault(name["write"], []).append((source, folder))
+        folder, _, name = source.name.rpartition("/")
+        if source.kind == "table" and (write := _write_of(name)):
+            number = folders.setdefault(folder, len(folders))
+            writes.setdefault(write, []).append((source, number))
     counts = Counter(folder for write in writes.values() for folder in {at for _, at in write})
     return [write for write in writes.values() if any(counts[at] > 1 for _, at in write)]
 

@@ -16,7 +16,7 @@ from typing import Any
 import msgspec
 import pyarrow as pa
 
-from farspan.errors import BadInput, Unavailable
+from farspan.errors import BadInput, Unavailable, Unfinished
 from farspan.inputs.arrays import open_matrix, open_npy, open_npz
 from farspan.inputs.choice import (
     check_all_or_no_values,
@@ -38,8 +38,8 @@ from farspan.inputs.roles import is_time
 from farspan.inputs.svmlight import open_svmlight
 from farspan.inputs.tables import open_arrow, open_frame, open_parquet
 from farspan.inputs.threads import map_ahead
-from farspan.inputs.truncation import is_proven_whole, may_be_left_empty
-from farspan.inputs.unfinished import check_no_rewrite
+from farspan.inputs.truncation import PART, is_proven_whole, may_be_left_empty
+from farspan.inputs.unfinished import check_no_rewrite, series_of, shard_of
 from farspan.stores import one_line
 
 Shared = dict[str, Any]
@@ -89,7 +89,7 @@ def open_sources(
     shared: Shared = {"decimal_marks": {}, "table_versions": {}, "doubts": walker.doubts}
     sources = [source for part in parts for source in _open(part, options, walker, shared)]
     check_no_rewrite([each.name for each in sources if each.identity])
-    _check_parts(sources, options.parts)
+    sources = _with_wholeness(sources, options)
     check_no_repeats(sources)
     check_same_roles(sources)
     check_same_headers(sources)
@@ -103,12 +103,33 @@ def open_sources(
     return [replace(each, beside_empty=empty, doubts=doubts, verbatim=verbatim) for each in sources]
 
 
-def _check_parts(sources: Sequence[Source], parts: int | None) -> None:
-    if parts not in (None, found := sum(bool(each.identity) for each in sources)):
-        raise BadInput(
-            f"--parts says that the export has {parts:,} data files, but it has {found:,}; "
-            "wait for its writer, or copy it again"
+def _with_wholeness(sources: Sequence[Source], options: ReadOptions) -> list[Source]:
+    """A number of parts is as good as a list, but not of files that could be cut unnoticed."""
+    files = sum(bool(each.identity) for each in sources)
+    if (parts := options.parts) and parts != files:
+        finding = f"--parts says that the export has {parts:,} data files, but it has {files:,}"
+        if files < parts:
+            raise Unfinished(f"{finding}; wait for its writer, or copy it again")
+        raise BadInput(f"{finding}; remove those of an earlier export, or correct the number")
+    return [
+        replace(
+            each,
+            listed=each.listed or (bool(parts) and each.checks_itself),
+            alone=each.alone and files == 1,
+            stated_whole=options.assume_whole or bool(parts),
         )
+        for each in sources
+    ]
+
+
+def _stands_alone(named: File, found: Found) -> bool:
+    """Whether it is a whole export by its name. In a folder, any number may count its parts."""
+    path = found.place.path
+    if found.delta is not None:
+        return named.path.is_relative_to(path)
+    if path == named.path:
+        return not (re.search(PART, path.name) or shard_of(path.name))
+    return path.parent == named.path and "#" not in series_of(path.name.partition(".")[0])
 
 
 def _doubtful_part(sources: Sequence[Source]) -> str:
@@ -175,6 +196,8 @@ def _open(data: Any, options: ReadOptions, walker: Walker, shared: Shared) -> It
             _check_same_files(walker, named, found)
             raise
         _check_same_files(walker, named, found)
+        if len(found) == 1 and _stands_alone(named, found[0]):
+            sources = [replace(sources[0], alone=True)]
         yield from sources or [_no_rows(shown(data))]
 
 
@@ -256,7 +279,10 @@ def _open_file(file: File, options: ReadOptions) -> Source:
         _check_unchanged(file, state)
 
     small = (TINY_BYTES if file.is_local else 0) < size_bytes <= SMALL_BYTES
-    return replace(source, read=read, small=small, size_bytes=size_bytes)
+    checks_itself = kind not in ("csv", "svmlight") or bool(file.compression)
+    return replace(
+        source, read=read, small=small, size_bytes=size_bytes, checks_itself=checks_itself
+    )
 
 
 def _open_empty(file: File, kind: Format | None, is_whole: bool) -> Source:

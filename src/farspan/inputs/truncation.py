@@ -12,7 +12,7 @@ from itertools import islice
 
 from pyarrow.fs import FileType
 
-from farspan.errors import BadInput
+from farspan.errors import BadInput, Unfinished
 from farspan.inputs.files import File
 from farspan.inputs.unfinished import SUCCESS, series_of
 
@@ -30,7 +30,7 @@ def is_proven_whole(file: File) -> bool:
     if file.listed_bytes is None:
         return _has_its_checksums(file)
     if (size_bytes := file.state().size_bytes) != file.listed_bytes:
-        raise BadInput(
+        raise (Unfinished if size_bytes < file.listed_bytes else BadInput)(
             f"{file} has {size_bytes:,} bytes, but its manifest says {file.listed_bytes:,}, so it "
             "is cut short or changed; copy it again, or if you have edited it, remove the manifest"
         )

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import msgspec
 from pyarrow.fs import FileType
 
-from farspan.errors import BadInput
+from farspan.errors import BadInput, Unfinished
 from farspan.inputs.files import File
 from farspan.inputs.partitions import is_partition
 
@@ -53,7 +53,7 @@ def shard_of(name: str) -> Shard | None:
 
 
 def check_finished(folder: File, listing: Mapping[str, FileType]) -> None:
-    """Raise BadInput if a folder that is read as a whole may lack files."""
+    """Raise Unfinished if a folder that is read as a whole may lack files."""
     check_no_job(folder, listing)
     for name, kind in listing.items():
         is_data = kind == FileType.Directory and is_partition(name)
@@ -67,7 +67,7 @@ def check_finished(folder: File, listing: Mapping[str, FileType]) -> None:
             )
     for (start, total, end), numbers in shards.items():
         if (count := len(numbers)) < total:
-            raise BadInput(
+            raise Unfinished(
                 f"{folder} has only {count} of the files {start}-*-of-{total:05}{end}, so it is "
                 "unfinished; wait for the others, or to load just these, name them"
             )
@@ -114,8 +114,8 @@ def final_name(name: str) -> str | None:
     return next((found[1] for each in COPIES if (found := re.fullmatch(each, name))), None)
 
 
-def unfinished_write(folder: File | PurePosixPath, name: str) -> BadInput:
-    return BadInput(
+def unfinished_write(folder: File | PurePosixPath, name: str) -> Unfinished:
+    return Unfinished(
         f"{folder} holds {name}, so a write to it is unfinished; wait for the writer, or "
         "if it failed, write the folder again"
     )

@@ -2,7 +2,7 @@
 
 import hashlib
 from datetime import date, time
-from typing import Annotated, Any, NamedTuple
+from typing import Annotated, Any, NamedTuple, Self
 
 import numpy as np
 from msgspec import Meta, Struct, field
@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from farspan.errors import BadInput
 from farspan.rows.batch import COLUMN_LIMIT, Op
+from farspan.rows.holders import MARK
 from farspan.rows.texts import MAX_TEXT_BYTES
 from farspan.specs import ADDED, MAX_COLUMNS, Name, Spec
 
@@ -149,6 +150,7 @@ class LoadSettings(Spec, frozen=True, kw_only=True):
     unlike: Annotated[tuple[LoadName, ...], Meta(max_length=MAX_WINDOW_DAYS + 2), ADDED] = ()
     origin: Annotated[Checksum, ADDED] = ""  # in the entries of 0.10.0; see `legacy.repeats`
     again: Annotated[bool, ADDED] = False  # its lines count even if another load has added them
+    may_drop: Annotated[bool, ADDED] = False  # its loader knows that the users it lacks have left
 
 
 class RowNumbers(Spec, frozen=True, kw_only=True):
@@ -171,7 +173,7 @@ class LoadRequest(LoadSettings, frozen=True, kw_only=True):
     as_of_time: Annotated[Annotated[time, Meta(tz=False)] | None, ADDED] = None  # in UTC
     any_day: bool = False  # it may come after a later export
     numbered: Annotated[RowNumbers | None, ADDED] = None
-    # It is one of a series of exports. So it must have a date, and in a window, lines of its own.
+    # It is one of a series of exports. So it must have a date.
     night: Annotated[bool, ADDED] = False
 
 
@@ -187,6 +189,7 @@ class HistoryRequest(LoadSettings, frozen=True, kw_only=True):
 
     days: Annotated[list[DayLines], Meta(max_length=MAX_WINDOW_DAYS + 2)]
     first_day: date
+    any_day: Annotated[bool, ADDED] = False  # it may add to a day after its full load
 
 
 class Load(Struct, frozen=True, kw_only=True):
@@ -217,6 +220,7 @@ class Load(Struct, frozen=True, kw_only=True):
     history: str | None = None  # the id of the history that it is a day of, and commits with
     origin: str = ""  # as in `LoadSettings`
     as_of_time: time | None = None
+    since_us: int = 0  # in a trial's answer: a full load would keep the rows from this stamp on
 
     @property
     def exported(self) -> AsOf | None:
@@ -386,8 +390,14 @@ class Names(Spec, frozen=True, kw_only=True):
     names: Annotated[list[str], Meta(min_length=1, max_length=MAX_ITEMS)]
     holders: Annotated[bytes, ADDED] = b""  # a tag for each, as in `rows.holders`
     verbatim: Annotated[bool, ADDED] = False  # spaces around a name make it another
+    # For each, `holders.mark_of` the lines that have it. Without these, only `holders` count.
+    marks: Annotated[bytes, ADDED] = b""
+    corrects: Annotated[LoadName | None, ADDED] = None  # the load that it takes the place of
+    full_days: Annotated[tuple[date | None, ...], ADDED] = ()  # whose rows it drops
 
     def __post_init__(self) -> None:
+        if self.marks and len(self.marks) != MARK.itemsize * len(self.holders):
+            raise BadInput(f"there must be a mark of {MARK.itemsize} bytes for each holder")
         if self.holders and len(self.holders) != len(self.names):
             raise BadInput(f"there are {len(self.holders)} holders for {len(self.names)} names")
 
@@ -405,6 +415,14 @@ class KeyRange(Spec, frozen=True, kw_only=True):
     buckets: tuple[int, int]  # from the first up to the second
     day: date | None = None
     load: BatchId | None = None  # only the rows that this load has saved
+    # Without `load`: only the rows that were saved before this stamp, unless it is 0.
+    before_us: Annotated[int, Meta(ge=0, le=2**62), ADDED] = 0
+
+    @classmethod
+    def of(cls, load: Load, buckets: tuple[int, int], hashes: list[int], since_us: int) -> Self:
+        """To compare with the rows that a full load drops, or that a correction takes back."""
+        own = None if load.full else load.id
+        return cls(hashes=hashes, buckets=buckets, day=load.day, load=own, before_us=since_us)
 
     def __post_init__(self) -> None:
         if not 0 <= self.buckets[0] < self.buckets[1] <= BUCKETS:

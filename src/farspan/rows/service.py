@@ -272,7 +272,7 @@ class RowService:
                 f"{first_day}, as today is {today} (UTC) by the site's clocks"
             )
         await self.store.reserves.release_where_full()
-        await self.store.table.propose(Drop(dataset, through))
+        await self.store.table.propose(Drop(dataset, through, notes_days=True))
 
     def receipt(self, dataset: str, batch_id: str) -> Receipt | None:
         return self._ledger(dataset).receipts.get(batch_id)

@@ -170,6 +170,8 @@ class OpenLoad(Struct):
     overtaken_us: int = 0  # the log's time when a change last came between its check and its commit
     declared: bool = False  # as in its beginning
     again: bool = False  # as in `LoadSettings`
+    by_loads: bool = False  # as in its beginning
+    keeps_users: bool = False  # it is refused if it lacks a user whose rows it would drop
 
     def missing(self) -> list[int]:
         return [number for number in range(self.load.batches) if number not in self.staged]
@@ -212,6 +214,7 @@ class Writers(Struct):
     # In a day: the stamps of the last loads that only additions have followed, and that were
     # additions too. Compaction keeps their rows apart, so that a correction can retire them.
     apart: list[int] = []
+    expired_us: int = 0  # the day's rows up to this stamp were dropped, as it had left the window
 
     def note(self, load: str, time_us: int) -> None:
         if load != self.last:
@@ -221,6 +224,16 @@ class Writers(Struct):
     def is_only(self, load: str) -> bool:
         """Whether all rows that count are that load's."""
         return self.last == load and self.others_us < max(1, self.full_since_us)
+
+
+class Dates(Struct, frozen=True, array_like=True):
+    """What ordered a dataset's exports before a load gave its date. The fields are the ledger's."""
+
+    load: str
+    newest_export: date | None
+    newest_export_time: time | None
+    replaced: AsOf
+    dated: dict[int, tuple[int, int]]
 
 
 class Stamp(Struct, frozen=True, array_like=True):
@@ -258,7 +271,7 @@ class Ledger(FormerLedger, Struct, dict=True):
     full_loads: list[Receipt] = []  # of their last batches, while older versions are stored
     expired: date | None = None  # the latest day whose rows were dropped
     awaited: list[Piece] = []  # the names of items that entries have waited for
-    holders: bytearray = bytearray()  # a tag for each of those, as in `holders`
+    holders: bytearray = bytearray()  # a tag for each of those, which only 0.11.0 read
     waiting_width: int = 0  # one more than the highest number that an entry has waited for
     first_columns: int = 0  # its width when this site first had it; 0 if that is not known
     index_bases: list[int] = []  # from which the tables that were loaded number their items
@@ -286,6 +299,8 @@ class Ledger(FormerLedger, Struct, dict=True):
     replaced: AsOf | None = None  # see `exports.newest_replacing`
     offered: bytes = b""  # the 32-bit numbers of the awaited names that its owner is yet to add
     offered_columns: int = 0  # without a catalogue, the width that its owner is to give it
+    dates_before: Dates | None = None  # of the last load with a date, for its correction
+    holder_notes: bytearray = bytearray()  # of the awaited names; see `table.lone_items`
 
     @property
     def last_summed_us(self) -> int:
@@ -349,6 +364,17 @@ class Ledger(FormerLedger, Struct, dict=True):
 
     def writers_of(self, day: date | None) -> Writers:
         return self.writers.get(day.toordinal() if day else 0) or Writers()
+
+    def counts(self, load: Load) -> bool:
+        """Whether a committed load has rows that no full load and no expiry has dropped."""
+        is_dropped = load.time_us < self.writers_of(load.day).full_since_us
+        return (
+            bool(load.rows) and load.op != "erase" and not (is_dropped or self.has_lost_day(load))
+        )
+
+    def has_lost_day(self, load: Load) -> bool:
+        """Whether its day has expired since it committed."""
+        return load.time_us <= self.writers_of(load.day).expired_us
 
     def open_as(self, name: str) -> list[OpenLoad]:
         """The open load of that id, or all days of that history."""

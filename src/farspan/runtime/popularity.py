@@ -74,4 +74,6 @@ async def shareable(host: Host, rows: RowService, dataset: str) -> Popularity:
     for index in range(min(wanted, shards)):
         shard = await rows.shard(cut, index, shards)
         await host.compute(np.add.at, picks, shard.indices, 1)
-    return await host.compute(Popularity.of, picks) if picks.any() else Popularity.equal(columns)
+    if not picks.any():
+        return Popularity.equal(max(columns, 1))
+    return await host.compute(Popularity.of, picks)

@@ -24,6 +24,7 @@ from farspan.rows.commands.datasets import (
     Offer,
     Recut,
     SetApart,
+    SetHolders,
     Transfer,
     Unlearn,
     Yield,
@@ -79,6 +80,7 @@ Command = (
     | Transfer
     | Await
     | NoteHolders
+    | SetHolders
     | Offer
     | Resent
     | DropCorrected

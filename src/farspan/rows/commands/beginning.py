@@ -21,7 +21,7 @@ from farspan.rows.commands.loads import check_may_commit
 from farspan.rows.legacy import declared
 from farspan.rows.legacy.upgrade import as_correction_of_half_done, note_rerun
 from farspan.rows.state import Ledger, OpenLoad, State
-from farspan.rows.table import corrections, exports, labels, old_loads
+from farspan.rows.table import corrections, exports, labels, old_loads, repeats
 from farspan.rows.table.overlaps import Overlap
 from farspan.sitelog.table import Entry
 
@@ -44,6 +44,7 @@ class _Begin(Change):
     outlasting: tuple[Overlap, ...] = ()  # of a replayed full load: each day's first
     declared: bool = False  # up to 0.10.0, `exports` and `repeats` refused fewer additions
     archives_seen: int = 0  # that were searched for `old_loads`
+    by_loads: bool = False  # up to 0.11.0, ops and stored files decided what counts twice
 
     def _is_other_run(self, load: Load) -> bool:
         """Whether a replay does not repeat that load, though it has the same lines."""
@@ -84,7 +85,7 @@ class _Begin(Change):
         )
         times = ledger.clock_us + 1, entry.time_us
         new = OpenLoad(load, *times, request.id is not None, index_base=request.index_base)
-        return replace(new, declared=self.declared, again=request.again)
+        return replace(new, declared=self.declared, again=request.again, by_loads=self.by_loads)
 
     def _begin(
         self,
@@ -135,11 +136,15 @@ class _Begin(Change):
         label = request.seal or (replaced[-1].seal if replaced else None)
         for each in new:
             each.load, each.holds_seal = replace(each.load, seal=label), not self.revised
+            each.keeps_users = self.by_loads and _keeps_users(request, wanted, each.load)
             if self.strict_ids and state.replaying:
                 each.since_us = self._first_beginning_us(ledger, each)
             ledger.check_in_window(each.load.day, self.today[0])
             check_may_commit(ledger, each, self.revised, self.shares_days)
-            answers[each.load.id] = replace(each.load, missing=each.missing())
+            since_us = each.since_us if self.trial and each.load.full else 0
+            answers[each.load.id] = replace(each.load, missing=each.missing(), since_us=since_us)
+        if self.by_loads:
+            repeats.check_across_forms(ledger, wanted)
         if not self.trial:
             self._open(state, new, running)
         return sorted(answers.values(), key=lambda load: load.id)
@@ -188,7 +193,8 @@ class _Begin(Change):
             tickets = {each.load.ticket for each in running}  # its own, if it is applied twice
             if tickets != {self.ticket} and (tickets or labels.held_by(ledger, new[0].load.name)):
                 new = [replace(each, held_before=True) for each in new]
-            labels.hold(ledger, [each.load for each in new])
+            if not self.by_loads or any(map(_changes_rows, new)):
+                labels.hold(ledger, [each.load for each in new])
         if new[0].load.ticket == self.ticket and not any(each.staged for each in new):
             for each in running:
                 state.abort(ledger, each.load.id, reopens=self.ticket)
@@ -227,6 +233,8 @@ class BeginLoad(_Begin):
             note_rerun(ledger, self.request.id, load.id)
         dates_it = self.revised and load.rows and not load.as_of and not self.trial
         if dates_it and new.load.exported and new.dated:  # its first run gave no date
+            if self.by_loads:
+                exports.remember(ledger, load.id)
             exports.note(ledger, new.load.exported, self.declared and load.op == "replace")
         return load
 
@@ -259,7 +267,7 @@ class BeginHistory(_Begin):
         for day in sorted({*days, *filled}):
             lines = days.get(day) or DayLines(day=day, content=NO_LINES, bounds=[BUCKETS])
             wanted.append(new := self._new(ledger, entry, lines))
-            full = request.full and day in days
+            full, new.any_day = request.full and day in days, request.any_day
             new.load = replace(new.load, id=id_of_day(name, day), history=name, full=full)
         loads = self._begin(state, entry, request, wanted, list(earlier.values()))
         if not self.trial:
@@ -288,6 +296,20 @@ def _overtaken(request: LoadSettings) -> NotReady:
         f"another run of load {request.id} began while this one read its files, and may have newer "
         "ones; run this again"
     )
+
+
+def _changes_rows(running: OpenLoad) -> bool:
+    """No job need wait for a load that does not."""
+    return running.load.content != NO_LINES or running.load.corrects or running.load.full
+
+
+def _keeps_users(request: LoadSettings, wanted: list[OpenLoad], load: Load) -> bool:
+    """Whether it could drop users for a part that its files lack.
+
+    Only farspan's loaders, which read files, send checksums. A load without lines has no parts.
+    """
+    from_files = any(each.load.checksum and each.load.content != NO_LINES for each in wanted)
+    return from_files and (load.full or load.corrects) and not request.may_drop
 
 
 def _is_own(load: Load, history: HistoryRequest, lines: DayLines | None) -> bool:
@@ -348,6 +370,7 @@ def _resumed(running: OpenLoad, new: OpenLoad) -> OpenLoad:
         night=new.night,
         declared=new.declared,
         again=new.again,
+        by_loads=new.by_loads,
         load=replace(running.load, index=new.load.index, origin=new.load.origin),
         touched_us=new.touched_us,
         any_day=new.any_day,

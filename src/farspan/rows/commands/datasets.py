@@ -9,6 +9,7 @@ from farspan.rows.api import Dataset
 from farspan.rows.commands.base import Change, add_file, check_fresh
 from farspan.rows.legacy.erasures import remains_of
 from farspan.rows.state import Deletion, File, Ledger, Piece, Remains, State
+from farspan.rows.table import lone_items
 from farspan.sitelog.table import Entry
 from farspan.specs import MAX_COLUMNS
 
@@ -126,7 +127,7 @@ class Await(Change):
 
 
 class NoteHolders(Change):
-    """Note who has some awaited items."""
+    """In the entries of 0.11.0, whose tags outlived their loads."""
 
     dataset: str
     generation: int
@@ -139,6 +140,23 @@ class NoteHolders(Change):
         numbers, tags = np.frombuffer(self.numbers, "<i4"), np.frombuffer(self.tags, np.uint8)
         known = np.frombuffer(ledger.holders, np.uint8)
         known[numbers] = holders.joined(known[numbers], tags)
+
+
+class SetHolders(Change):
+    """Note who has some awaited items. The fields are as in `lone_items.store`."""
+
+    dataset: str
+    generation: int
+    places: bytes  # 32-bit ones
+    notes: bytes
+
+    def apply(self, state: State, entry: Entry) -> None:
+        (ledger := state.ledger(self.dataset)).check_generation(self.generation)
+        places, notes = (
+            np.frombuffer(self.places, "<i4"),
+            np.frombuffer(self.notes, lone_items.NOTE),
+        )
+        lone_items.store(ledger, places, notes)
 
 
 class Offer(Change):

@@ -17,6 +17,7 @@ from farspan.rows.table import (
     exports,
     guards,
     labels,
+    lone_items,
     losses,
     old_loads,
     overlaps,
@@ -115,6 +116,8 @@ class _Commit(Change):
             self._note(ledger, running, load, remembers)
             if not revised:
                 declared.end_holds(ledger, running)
+        if days[0].by_loads and any(load.corrects or load.full for load in loads):
+            lone_items.withdraw_offers(ledger)
         labels.release(ledger, loads[0].name, loads, time_us, today and ledger.first_day(today))
         if label := loads[0].seal:
             labels.seal(ledger, label, time_us)
@@ -168,12 +171,16 @@ class _Commit(Change):
     def _note(self, ledger: Ledger, running: OpenLoad, load: Load, remembers: bool) -> None:
         for old in keep_newest(ledger.committed, KEPT_LOADS):
             if remembers:
-                old_loads.keep(ledger, old)
+                old_loads.keep(ledger, old, any_op=running.by_loads)
         widths = (part.waiting_width for part in running.staged.values())
         ledger.waiting_width = max(ledger.waiting_width, max(widths))
         if running.named and load.rows and not (load.day or load.full):
             ledger.newest = Retirement(load.id, load.time_us, load.time_us)
+        if running.by_loads and load.corrects:
+            exports.take_back(ledger, load)
         if load.exported and running.dated and (load.rows or (remembers and load.full)):
+            if running.by_loads:
+                exports.remember(ledger, load.id)
             exports.note(ledger, load.exported, remembers and load.op == "replace")
         if running.index_base is not None:
             ledger.index_bases = sorted({*ledger.index_bases, running.index_base})
@@ -328,8 +335,8 @@ def check_may_commit(ledger: Ledger, running: OpenLoad, revised: bool, shares_da
     if not running.any_day:
         drops_before_us = running.since_us if load.full else 0
         exports.check_not_late(ledger, load.op, load.exported, exports.FOR_LOAD, drops_before_us)
-    (repeats if running.declared else former_repeats).check(ledger, running)
+    (repeats if running.by_loads else former_repeats).check(ledger, running)
     if running.declared and not running.any_day:
         if running.night:
             exports.check_has_date(ledger, load)
-        exports.check_addition(ledger, load)
+        (exports if running.by_loads else former_repeats).check_addition(ledger, load)

@@ -41,6 +41,7 @@ class Drop(Change):
 
     dataset: str
     expired: date | None = None
+    notes_days: bool = False  # up to 0.11.0, nothing recorded which loads an expiry had dropped
 
     def apply(self, state: State, entry: Entry) -> None:
         ledger = state.ledger(self.dataset)
@@ -48,6 +49,8 @@ class Drop(Change):
             ledger.expired = max(self.expired, ledger.expired or self.expired)
             days = {day for day in ledger.days() if day and day <= self.expired}
             state.drop(ledger, [file for file, s in ledger.segments.items() if s.day in days])
+            for day in days if self.notes_days else ():
+                ledger.writers_of(day).expired_us = ledger.clock_us
         if ledger.previous and ledger.has_expired(ledger.previous.first_day):
             ledger.previous = None
         state.drop(ledger, retention.unused(state, ledger))

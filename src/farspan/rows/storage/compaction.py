@@ -120,7 +120,7 @@ class Compactor:
         finished = retention.unfinished(ledger) != ledger.full_loads
         if expired or finished or retention.unused(store.state, ledger):
             await store.reserves.release_where_full()
-            await store.table.propose(Drop(dataset, expired))
+            await store.table.propose(Drop(dataset, expired, notes_days=True))
         ledger = store.state.ledger(dataset)
         if ledger.compacted != (ledger.horizon_us, ledger.erased_us):
             await self._compact(ledger)

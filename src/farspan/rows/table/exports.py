@@ -11,7 +11,7 @@ from operator import attrgetter
 from farspan.errors import BadInput, Conflict
 from farspan.rows.api import NO_LINES, AsOf, Load, Receipt
 from farspan.rows.batch import Op
-from farspan.rows.state import Ledger
+from farspan.rows.state import Dates, Ledger
 from farspan.rows.table.corrections import takes_back
 from farspan.rows.table.retention import Period
 
@@ -58,23 +58,22 @@ def check_addition(ledger: Ledger, load: Load) -> None:
     """Raise Conflict if it is an addition whose lines an export may already have."""
     if load.op != "add" or load.content == NO_LINES or not (own := load.exported):
         return
-    replaced, before = newest_replacing(ledger), ledger.committed.get(load.id)
-    corrects_it = before and before.op == "replace" and before.exported == replaced
-    if not (replaced.precedes(own) or corrects_it):
+    before = _dates_before(ledger, load.id)
+    if not (replaced := before.replaced if before else newest_replacing(ledger)).precedes(own):
         with_times = ", or give both their times in --as-of" * (own.day == replaced.day)
-        raise _may_count_twice(ledger, own, FOR_LOAD + with_times)
+        raise _may_count_twice(ledger, own, replaced, FOR_LOAD + with_times)
 
 
 def check_added_batch(ledger: Ledger, as_of: date) -> None:
     """A batch has no time of day, and a program goes on adding after its day's export."""
-    if AsOf(as_of).precedes(newest_replacing(ledger)):
-        raise _may_count_twice(ledger, AsOf(as_of), FOR_BATCH)
+    if AsOf(as_of).precedes(replaced := newest_replacing(ledger)):
+        raise _may_count_twice(ledger, AsOf(as_of), replaced, FOR_BATCH)
 
 
-def _may_count_twice(ledger: Ledger, own: AsOf, remedy: str) -> Conflict:
+def _may_count_twice(ledger: Ledger, own: AsOf, export: AsOf, remedy: str) -> Conflict:
     return Conflict(
         f"this addition of {own} may count twice, since dataset {ledger.dataset.name} has the "
-        f"export of {newest_replacing(ledger)}; if that lacks its lines, {remedy}"
+        f"export of {export}; if that lacks its lines, {remedy}"
     )
 
 
@@ -106,6 +105,28 @@ def note(ledger: Ledger, own: AsOf, replaces: bool = False) -> None:
     if own.earliest >= _newest(ledger).earliest:
         ledger.newest_export, ledger.newest_export_time = own.day, own.at
     ledger.dated = {day: each for day, each in ledger.dated.items() if day > own.day.toordinal()}
+
+
+def remember(ledger: Ledger, load_id: str) -> None:
+    """Before a load's date is noted, so that its correction can take that back."""
+    if not _dates_before(ledger, load_id):
+        newest = ledger.newest_export, ledger.newest_export_time
+        ledger.dates_before = Dates(load_id, *newest, newest_replacing(ledger), dict(ledger.dated))
+
+
+def take_back(ledger: Ledger, correction: Load) -> None:
+    """The date of the load that it corrects. That stands for its rows if they have none."""
+    before = _dates_before(ledger, correction.id)
+    if before and (correction.exported or not (correction.rows or correction.full)):
+        ledger.newest_export = before.newest_export
+        ledger.newest_export_time = before.newest_export_time
+        ledger.replaced, ledger.dated = before.replaced, dict(before.dated)
+
+
+def _dates_before(ledger: Ledger, load_id: str) -> Dates | None:
+    """Only the last load that changed rows can be corrected."""
+    before = ledger.dates_before
+    return before if before and before.load == load_id else None
 
 
 def note_batch(ledger: Ledger, as_of: date, time_us: int) -> None:

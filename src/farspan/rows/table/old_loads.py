@@ -19,14 +19,16 @@ _LINES = struct.Struct("<7s?QQ")  # a hash of them, whether it was full, its ind
 _COUNTS = struct.Struct("<QQQ")
 
 
-def keep(ledger: Ledger, load: Load) -> None:
-    """Nothing can repeat a load that had no id. An erasure's batches have their own traces."""
-    if load.name == f"load-{load.ticket}" or load.op == "erase":
+def keep(ledger: Ledger, load: Load, any_op: bool) -> None:
+    """An erasure's batches have their own traces. Up to 0.11.0, only additions left their lines."""
+    if load.op == "erase":
         return
     lines = _LINES.pack(_hash(load, load.checksum), load.full, load.index, load.time_us)
     counts = _COUNTS.pack(load.rows, load.entries, load.erased_rows)
     traces = dict(zip(_names_of(load.id), (lines, counts), strict=True))
-    if load.op == "add" and load.rows and load.checksum:
+    if load.name == f"load-{load.ticket}":  # nothing can repeat that id
+        traces.clear()
+    if (any_op or load.op == "add") and load.rows and load.checksum:
         traces |= {_name_of_sum(load.checksum, day): b"" for day in (None, load.day)}
     for name, body in traces.items():
         forgotten.keep(ledger.forgotten, name, body)
@@ -52,9 +54,15 @@ def repeated_by(ledger: Ledger, load: Load) -> Load | None:
     return replace(load, rows=rows, entries=entries, erased_rows=erased_rows)
 
 
-def have_added(ledger: Ledger, load: Load) -> bool:
-    name = _name_of_sum(load.checksum, load.day if load.history else None)
-    return bool(forgotten.body_of(ledger, name))
+def would_double(ledger: Ledger, load: Load) -> bool:
+    """Whether an old load had these lines. Those of its own day, a `replace` only replaces."""
+    anywhere, in_its_day = (
+        bool(forgotten.body_of(ledger, _name_of_sum(load.checksum, day)))
+        for day in (None, load.day)
+    )
+    if load.op == "add":
+        return in_its_day if load.history else anywhere
+    return anywhere and not (in_its_day or load.history)
 
 
 def days_of(request: HistoryRequest, today: date) -> list[date]:
@@ -65,10 +73,11 @@ def days_of(request: HistoryRequest, today: date) -> list[date]:
 
 def names_for(request: LoadRequest | HistoryRequest, today: date) -> Iterator[str]:
     """Of the traces that must be in the table when the request is applied."""
-    if not request.id:
-        return
     if isinstance(request, LoadRequest):
-        yield from (*_names_of(request.id), _name_of_sum(request.checksum, None))
+        yield from _names_of(request.id) if request.id else ()
+        yield from (_name_of_sum(request.checksum, day) for day in {None, request.day})
+        return
+    if not request.id:
         return
     yield from (_name_of_sum(each.checksum, each.day) for each in request.days)
     for day in days_of(request, today):

@@ -1,7 +1,12 @@
-"""The same lines are added only once, unless their caller says `again`.
+"""The same lines count only once, unless their caller says `again`.
 
-A row in a window is the sum of its days, so a night adds to the other days whatever its op.
+A load is judged by the committed loads alone. Neither their ops nor how their rows are stored show
+whether their lines count. A row in a window is the sum of its days, so there, every load adds to
+the other days.
 """
+
+from collections import defaultdict
+from collections.abc import Sequence
 
 from farspan.errors import Conflict
 from farspan.rows.api import NO_LINES, Load
@@ -10,36 +15,76 @@ from farspan.rows.table import old_loads
 
 
 def check(ledger: Ledger, running: OpenLoad) -> None:
-    """Raise Conflict if the load would count the lines of another one a second time."""
+    """Raise Conflict if the load would count the lines of another one a second time.
+
+    One without a checksum is a program's own, which may go on adding after its day's export.
+    """
     load = running.load
-    adds = load.op == "add" or (running.night and load.day)
-    if running.again or not (adds and load.checksum) or load.content == NO_LINES:
+    adds = load.checksum and load.content != NO_LINES and (load.op == "add" or load.day)
+    if running.again or not adds:
         return
     for other in ledger.committed.values():
         if other.checksum == load.checksum and _doubles(ledger, load, other):
             raise already_loaded(ledger, load, other)
-    if load.op == "add" and old_loads.have_added(ledger, load):
+    if old_loads.would_double(ledger, load):
         raise already_loaded(ledger, load, None)
+    is_ordered = load.op == "add" and load.day and not running.any_day
+    if is_ordered and (export := _full_load_of(ledger, load)):
+        raise Conflict(
+            f"this addition to {load.day} may count twice, since dataset {ledger.dataset.name} has "
+            f"all lines of that day from the full load {export.name}; if that lacks these lines, "
+            "pass --again, or to take late lines every night, --any-day"
+        )
+
+
+def check_across_forms(ledger: Ledger, wanted: Sequence[OpenLoad]) -> None:
+    """Raise Conflict if the same lines are in one day of one load, and in several of a history."""
+    loads = [each.load for each in wanted if each.load.content != NO_LINES]
+    if not (loads and loads[0].day and loads[0].checksum) or wanted[0].again:
+        return
+    own, dropped_days = _joined(loads), {load.day for load in loads if load.full}
+    others: defaultdict[str, list[Load]] = defaultdict(list)
+    for other in ledger.committed.values():
+        if bool(other.history) != bool(loads[0].history) and other.day and other.checksum:
+            others[other.name].append(other)
+    for days in others.values():
+        stays = (each for each in days if each.day not in dropped_days and ledger.counts(each))
+        if len(days) + len(loads) > 2 and _joined(days) == own and (twin := next(stays, None)):
+            raise _refusal(ledger, "these lines", twin)
+
+
+def _joined(loads: Sequence[Load]) -> int:
+    """The checksum of all their lines together, which is a sum over lines."""
+    return sum(int(load.checksum or "0", 16) for load in loads) % 2**64
 
 
 def _doubles(ledger: Ledger, load: Load, other: Load) -> bool:
+    """An export that has replaced an addition's rows is likely to have its lines too."""
     if other.id == load.id or other.content != load.content or not other.rows:
         return False
-    if other.day != load.day:
-        return not load.history and other.op != "erase"  # a history's lines have their own days
-    return load.op == other.op == "add" and not _has_expired(ledger, other)
+    if other.day == load.day:  # one that has expired too early is loaded again under new ids
+        return load.op == "add" and other.op != "erase" and not ledger.has_lost_day(other)
+    if (load.history and other.history) or not other.day:  # each line states its own day
+        return False
+    return "add" in (load.op, other.op) or ledger.counts(other)
 
 
-def _has_expired(ledger: Ledger, load: Load) -> bool:
-    """A day that has done so too early, after a leap of the clocks, is loaded under new ids."""
-    own = (part for part in ledger.segments.values() if part.day == load.day)
-    is_stored = any(part.has_stamps(load.time_us, load.time_us) for part in own)
-    is_replaced = load.time_us < ledger.writers_of(load.day).full_since_us
-    return bool(load.day) and not (is_stored or is_replaced)
+def _full_load_of(ledger: Ledger, addition: Load) -> Load | None:
+    if not (since_us := ledger.writers_of(addition.day).full_since_us):
+        return None
+    for other in reversed(ledger.committed.values()):
+        if other.time_us < since_us:
+            break
+        if other.full and other.day == addition.day and other.id != addition.id:
+            return other if ledger.counts(other) else None
+    return None
 
 
 def already_loaded(ledger: Ledger, load: Load, other: Load | None) -> Conflict:
-    lines = f"the lines of {load.day}" if load.history else "these lines"
+    return _refusal(ledger, f"the lines of {load.day}" if load.history else "these lines", other)
+
+
+def _refusal(ledger: Ledger, lines: str, other: Load | None) -> Conflict:
     return Conflict(
         f"{lines} were already added to dataset {ledger.dataset.name} "
         f"{f'as load {other.name}' if other else 'long ago'}; if they really happened twice, pass "

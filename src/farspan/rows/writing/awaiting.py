@@ -5,8 +5,9 @@ import numpy as np
 from farspan.rows import holders
 from farspan.rows.api import Extension, Names
 from farspan.rows.catalogue import Catalogues
-from farspan.rows.commands.datasets import NoteHolders, Offer
+from farspan.rows.commands.datasets import Offer, SetHolders
 from farspan.rows.storage.store import Store
+from farspan.rows.table import lone_items
 from farspan.specs import MAX_COLUMNS
 
 
@@ -16,25 +17,42 @@ async def await_items(
     """As `Catalogues.await_items`. Unless the site is open, it also notes who has them."""
     numbers = await catalogues.await_items(dataset, wanted.names, wanted.verbatim)
     places = [at for at, number in enumerate(numbers) if number is not None]
-    if places and wanted.holders and store.host.config.policy != "open":
-        generation = store.state.ledger(dataset).dataset.generation
-        own = np.array([numbers[at] for at in places], "<i4").tobytes()
-        tags = bytes(wanted.holders[at] for at in places)
-        await store.table.propose(NoteHolders(dataset, generation, own, tags))
+    if places and wanted.marks and store.host.config.policy != "open":
+        ledger, new = store.state.ledger(dataset), np.zeros(len(places), lone_items.NOTE)
+        new["tag"] = np.frombuffer(wanted.holders, np.uint8)[places]
+        new["mark"] = np.frombuffer(wanted.marks, holders.MARK)[places]
+        own = np.array([numbers[at] for at in places], np.int32)
+        lines = await store.host.io(lone_items.Lines.of, ledger, wanted)
+        chosen = lone_items.places_for(lone_items.notes_of(ledger, own), new, lines)
+        if (is_news := chosen >= 0).any():
+            packed = (lone_items.NOTES * own + chosen).astype("<i4")[is_news], new[is_news]
+            generation = ledger.dataset.generation
+            await store.table.propose(
+                SetHolders(dataset, generation, *(e.tobytes() for e in packed))
+            )
     return numbers
 
 
 async def may_leave(
     store: Store, catalogues: Catalogues, dataset: str, wanted: Names
 ) -> list[bool]:
-    """At an open site, a name that some user has. At any other, one that two users have had."""
+    """At an open site, a name that some user has. At any other, one that two users have had.
+
+    Those are users of this load, or of the committed loads that will still count beside it.
+    """
     tags = np.frombuffer(wanted.holders or bytes(len(wanted.names)), np.uint8)
     if store.host.config.policy == "open":
         return [bool(tag) for tag in tags]
-    await store.host.log.sync()
-    numbers = await catalogues.awaited_numbers(dataset, wanted.names)
-    known = np.frombuffer(store.state.ledger(dataset).holders + bytes([holders.NOBODY]), np.uint8)
-    both = holders.joined(known.take(numbers, mode="clip"), tags)
+    both = tags
+    if wanted.marks:  # an earlier loader does not say which loads it takes the place of
+        await store.host.log.sync()
+        numbers, ledger = (
+            await catalogues.awaited_numbers(dataset, wanted.names),
+            store.state.ledger(dataset),
+        )
+        lines = await store.host.io(lone_items.Lines.of, ledger, wanted)
+        known = lone_items.tags_in(lone_items.notes_of(ledger, numbers), lines.lasting)
+        both = holders.joined(known, tags)
     return [bool(each) for each in (both == holders.SEVERAL) & (tags != holders.NOBODY)]
 
 

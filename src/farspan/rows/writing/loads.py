@@ -5,6 +5,7 @@ import secrets
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from datetime import date
+from typing import Any
 
 from msgspec.structs import asdict, replace
 
@@ -31,6 +32,7 @@ from farspan.rows.commands.loads import (
     StageBatch,
     find,
 )
+from farspan.rows.reading import lacking
 from farspan.rows.reading.shards import Shards
 from farspan.rows.segments import segment
 from farspan.rows.state import FOREVER_US, OpenLoad
@@ -46,13 +48,17 @@ from farspan.rows.writing.replays import Noted, Original, recall
 from farspan.specs import Cut
 
 LISTED_LOADS = 10_000
+# The fields of a beginning that select this release's rules.
+RULES: dict[str, Any] = dict.fromkeys(
+    ["revised", "shares_days", "strict_ids", "declared", "by_loads"], True
+)
 
 
 class Loads:
     def __init__(
         self, store: Store, shards: Shards, intake: Intake, erasing: Erasing, timing: Timing
     ) -> None:
-        self._store = store
+        self._store, self._shards = store, shards
         self._host = store.host
         self._collisions = Collisions(store, shards)
         self._intake = intake
@@ -72,10 +78,10 @@ class Loads:
             own_id = request.id and id_of_erasing(erasure)
             request = replace(request, id=own_id, correct=False, seen_index=None, replay=True)
         asked = dataset, generation, request, ticket, today, trial
-        begin = BeginLoad(*asked, revised=True, shares_days=True, strict_ids=True, erasure=erasure)
+        begin = BeginLoad(*asked, erasure=erasure, **RULES)
         outlasting, other_runs = await self._original(dataset, request)
         searched = await self._bring_back_old(dataset, request, today[1])
-        begin = replace(begin, outlasting=outlasting, declared=True, archives_seen=searched)
+        begin = replace(begin, outlasting=outlasting, archives_seen=searched)
         if other_runs:
             begin = BeginLoadAnew(**asdict(begin), other_runs=other_runs)
         load = await self._store.table.propose(begin, Load)
@@ -91,10 +97,10 @@ class Loads:
         request = _after_midnight(request, self._store.state.ledger(dataset).first_day(today[0]))
         ticket = secrets.token_hex(8)
         asked = dataset, generation, request, ticket, today, trial
-        begin = BeginHistory(*asked, revised=True, shares_days=True, strict_ids=True)
+        begin = BeginHistory(*asked, **RULES)
         outlasting, other_runs = await self._original(dataset, request)
         searched = await self._bring_back_old(dataset, request, today[1])
-        begin = replace(begin, outlasting=outlasting, declared=True, archives_seen=searched)
+        begin = replace(begin, outlasting=outlasting, archives_seen=searched)
         if other_runs:
             begin = BeginHistoryAnew(**asdict(begin), other_runs=other_runs)
         loads = await self._store.table.propose(begin, list[Load])
@@ -124,6 +130,7 @@ class Loads:
             return
         async with self._refusing(dataset, ticket):
             new_at_us = await self._collisions.check_correction(dataset, found, batch.keys)
+            await lacking.check_none(self._store, self._shards, dataset, found, number, batch.keys)
         sifter, stored = Sifter(self._store, batch, load.day or load.as_of), None
         for _ in range(ATTEMPTS):
             bars = Bars.now(self._store.state.ledger(dataset))
@@ -178,12 +185,12 @@ class Loads:
 
     @asynccontextmanager
     async def _refusing(self, dataset: str, ticket: str) -> AsyncIterator[None]:
-        """A correction or night that is refused after its beginning leaves all as it was."""
+        """These loads leave all as it was if they are refused after their beginning."""
         try:
             yield
         except Conflict:
             running = self._store.state.ledger(dataset).open_loads.values()
-            loads = (each.load for each in running if each.load.corrects or each.night)
+            loads = (e.load for e in running if e.load.corrects or e.night or e.keeps_users)
             if load := next((each for each in loads if each.ticket == ticket), None):
                 await self._store.table.propose(RefuseCorrection(dataset, load.id, ticket))
             raise
