@@ -178,7 +178,8 @@ class Replays:
 
     def _load(self, dataset, users=None, full=False, dated=True, op="", at=None) -> str:
         op = "replace" if full else op or self.chance.choice(["add", "replace"])
-        options = {"op": op, "full": full, "any_day": True, **self._date(dataset, dated)}
+        any_day = bool(users) or not dated or self.chance.random() < 0.7
+        options = {"op": op, "full": full, "any_day": any_day, **self._date(dataset, dated)}
         self._ingest(dataset, name := self._id("load"), self._lines(users), options, at)
         return name
 

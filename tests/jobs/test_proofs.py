@@ -108,6 +108,18 @@ async def test_one_addition_stands_in_for_only_one(stage):
 
 
 @on_stage()
+async def test_a_second_loss_during_the_repeats_asks_for_each_change_once_and_in_order(stage):
+    await stage.back_up("b")
+    for name in "ab":
+        await load(stage, name, "u", op="add", again=True)
+    await load(stage, "c", "u")
+    await lose(stage)
+    await load(stage, "other", "u", op="add", replay=True)
+    await lose_again(stage)
+    await refused(stage, "load a", "load b", "load c")
+
+
+@on_stage()
 async def test_a_readmission_is_listed_with_purged_and_does_not_count_without(stage):
     rows = stage.rows["b"]
     await rows.erase("d", ["ann"])

@@ -80,21 +80,26 @@ class ChangeMemory:
 
     def _between(self, kind: Kind, start: Stamps | None, end: Stamps) -> list[bytes]:
         found = self._newest(kind, start or {}, end, NOTED)
-        return self._sealed(sorted(found, key=by_time)[-NOTED:])
+        return self._sealed(self._with_loss(sorted(found, key=by_time)[-NOTED:]))
 
     def _heads(self, kind: Kind, end: Stamps) -> list[bytes]:
         """Each dataset's newest note, also of its lost changes. It points to all the others."""
         owed = sorted(self._site.state.recovery.lost_changes, key=by_time)
         lost = {each.dataset: each for each in owed if each.kind == kind and each.dataset}
-        return self._sealed([*self._newest(kind, {}, end, 1), *lost.values()])
+        return self._sealed([*self._with_loss(self._newest(kind, {}, end, 1)), *lost.values()])
 
     def _newest(self, kind: Kind, start: Stamps, end: Stamps, most: int) -> list[Change]:
-        found, back_us = list[Change](), self._site.back_since_us()
+        found = list[Change]()
         for ledger in self._ledgers():
             key = drop_key(ledger.dataset)
             found += SOURCES[kind](ledger, Span(start.get(key, 0), end.get(key, 0), most))
-        loss_us = loss.found_us if (loss := self._site.state.history.open_loss()) else 0
-        return [replace(each, loss_us=loss_us * (each.time_us > back_us)) for each in found]
+        return found
+
+    def _with_loss(self, own: list[Change]) -> list[Change]:
+        """What the site saves during a loss may only repeat what it has lost."""
+        loss, back_us = self._site.state.history.open_loss(), self._site.back_since_us()
+        loss_us = loss.found_us if loss else 0
+        return [replace(each, loss_us=loss_us * (each.time_us > back_us)) for each in own]
 
     def _sealed(self, own: list[Change]) -> list[bytes]:
         cipher = AESSIV(self._erasures.secret) if own else None

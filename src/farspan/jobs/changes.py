@@ -52,6 +52,8 @@ class Change(Struct, frozen=True, array_like=True):
     users: int = 0
     erased_users: int = 0  # those of them that it left out
     corrects: bool = False
+    again: bool = False
+    any_day: bool = False
     history: bool = False  # it is a day of one
     purged: bool = False  # of a readmission
     row: int = 0  # of a quarantine, its key's hash
@@ -80,6 +82,25 @@ class Change(Struct, frozen=True, array_like=True):
     def is_empty(self) -> bool:
         """Whether it is a load without lines."""
         return self.lines in (_short(op, self.day, NO_LINES) for op in ("add", "replace"))
+
+    @property
+    def options(self) -> list[str]:
+        """Those that its repeat needs."""
+        wanted: dict[str, object]
+        if self.kind == "batch":
+            wanted = {"full_from": self.full_since_us, f"as_of {self.as_of}": self.as_of}
+        else:
+            wanted = {
+                "--op add": self.op == "add",
+                "--full": self.full_since_us,
+                "--correct": self.corrects,
+                "--day-column": self.history,
+                f"--as-of {self.as_of}": self.op and self.as_of,
+                "--any-day": self.any_day,
+                "--again": self.again,
+                "--purged": self.purged,
+            }
+        return [option for option, is_needed in wanted.items() if is_needed]
 
     def is_among(self, ids: Collection[int]) -> bool:
         """Given the `ids` of some changes. A deletion's note always counts."""
@@ -209,6 +230,8 @@ def _of_load(ledger: Ledger, load: Load, since: dict[tuple[int, date | None], in
         users=load.rows + load.erased_rows,
         erased_users=load.erased_rows,
         corrects=load.corrects,
+        again=load.again,
+        any_day=load.any_day,
         history=bool(load.history),
     )
 

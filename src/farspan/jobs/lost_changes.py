@@ -170,7 +170,8 @@ def _time_us(step: Note | Due) -> int:
 
 
 async def _words(site: SiteServices, dataset: str, due: Due, place: list[str]) -> str:
-    change, details = due.change, [*place, *[f"with {' '.join(due.options)}"] * bool(due.options)]
+    change, options = due.change, "" if due.unnoted else " ".join(due.change.options)
+    details = [*place, *[f"with {options}"] * bool(options)]
     if due.unnoted:
         details.append("or earlier, and too many to list")
     elif change.kind == "quarantine" and site.rows.has_dataset(dataset):

@@ -4,7 +4,7 @@ A change of the site's own stands in for a lost one only if it provably has the 
 """
 
 from bisect import bisect_left
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from datetime import date, timedelta
 from itertools import chain, pairwise
@@ -17,7 +17,6 @@ from farspan.jobs import changes
 from farspan.jobs.changes import LIFTED, Change, Span, by_time
 from farspan.jobs.erasure_order import Note
 from farspan.jobs.left_out import LeftOut
-from farspan.rows.api import AsOf
 from farspan.rows.expiry import day_of
 from farspan.rows.state import FOREVER_US, Ledger
 from farspan.rows.table.erasures import barred
@@ -37,7 +36,6 @@ class Due(NamedTuple):
     """What the site must still send."""
 
     change: Change
-    options: tuple[str, ...] = ()
     tried: Change | None = None  # its own change that would be the repeat, but had another effect
     counts: bool = False  # that is an addition whose rows are still there
     unnoted: bool = False  # it stands for all of its kind before it, whose notes no site has kept
@@ -67,15 +65,23 @@ def _distinct(notes: Iterable[Change]) -> list[Change]:
 
 def _originals(lost: list[Change], open_us: Collection[int]) -> list[Change]:
     """Without the repeats from a recovery that was lost before it ended."""
-    found, seen, last = [], set[object](), dict[object, object]()
+
+    def effect_of(each: Change) -> object:
+        mark = each.kind == "quarantine" and each.name
+        return each.lines, bool(each.full_since_us), each.purged, mark
+
+    found, last = [], dict[object, object]()
+    made, repeated = Counter[object](), Counter[object]()  # the second by recovery too
     for each in sorted(lost, key=lambda each: each.loss_us in open_us):
-        is_quarantine = each.kind == "quarantine"
-        effect = each.lines, bool(each.full_since_us), each.purged, is_quarantine and each.name
-        by_id = (each.name or not each.named) and last.get(_id(each)) == effect
-        if not (by_id or (each.loss_us in open_us and effect in seen)):
+        effect, may_repeat = effect_of(each), each.loss_us in open_us
+        is_repeat = bool(each.name or not each.named) and last.get(_id(each)) == effect
+        if may_repeat and repeated[each.loss_us, effect] < made[effect]:
+            is_repeat = True
+        repeated[each.loss_us, effect] += may_repeat
+        if not is_repeat:
             found.append(each)
             last[_id(each)] = effect
-        seen.add(effect)
+            made[effect] += 1
     return sorted(found, key=by_time)
 
 
@@ -121,7 +127,6 @@ class _Judge:
         roots = (each for each in lost if each.named and each.after_us in self._stamps)
         self._forks_us = {each.kind: each.after_us for each in roots}  # the last in both pasts
         self._used = set[object]()  # an addition stands in for only one
-        self._options = _options(self._own, originals, site.back_us)
 
     def quarantines(self) -> Iterator[Due]:
         """An erased row needs none, and one that is not quarantined needs no lifting."""
@@ -151,7 +156,7 @@ class _Judge:
                     own.remove(repeat)
                 else:
                     tried = next(iter(self._named[_id(each)]), None)
-                    yield Due(each, ("--purged",) * each.purged, tried)
+                    yield Due(each, tried)
 
     def rows_of(self, day: date | None) -> Iterator[Due]:
         """Loads must come in their old order, but additions commute, and so do most batches."""
@@ -180,8 +185,7 @@ class _Judge:
                 tried = next(reversed(self._named[_id(each)]), None)
                 tried = tried if tried and self._is_new(tried, each) else None
                 counts = bool(tried and tried.op == "add" and tried.time_us >= kept_us)
-                options = self._options.get(each.identity, ())
-                yield Due(each, options, tried, counts)
+                yield Due(each, tried, counts)
                 kept_us = FOREVER_US if each.full_since_us else kept_us
             if each.full_since_us:  # those that overlapped it may come before or after it
                 loaded_us = replaced_us = 0
@@ -251,33 +255,4 @@ def _dropped_us(made: Iterable[Change]) -> dict[date | None, int]:
     found: dict[date | None, int] = {}
     for each in made:
         found[each.day] = max(each.full_since_us, found.get(each.day, 0))
-    return found
-
-
-def _options(own: list[Change], lost: list[Change], back_us: int) -> dict[object, tuple[str, ...]]:
-    """What the repeat of each lost load or batch needs, by its identity."""
-    found: dict[object, tuple[str, ...]] = {}
-    added, newest, replaced = set[bytes](), AsOf(date.min), AsOf(date.min)
-    past = [each for each in own if each.time_us <= back_us]
-    for each in sorted([*past, *lost], key=by_time):
-        if each.kind == "batch":
-            full = ["as the end of a full load"] * bool(each.full_since_us)
-            found[each.identity] = *full, *[f"as_of {each.as_of}"] * bool(each.as_of)
-        elif each.kind == "load":
-            adds, dated = each.op == "add", each.as_of or newest
-            is_late = not replaced.precedes(dated) if adds else dated.precedes(newest)
-            wanted = {
-                "--op add": adds,
-                "--full": each.full_since_us,
-                "--correct": each.corrects,
-                "--day-column": each.history,
-                f"--as-of {each.as_of}": each.as_of,
-                "--any-day": each.as_of and is_late,
-                "--again": adds and each.lines in added and not each.corrects,
-            }
-            found[each.identity] = tuple(option for option, needed in wanted.items() if needed)
-            added |= {each.lines} if adds else set()
-            newest = max(newest, dated, key=lambda as_of: as_of.earliest)
-            if each.as_of and not adds:
-                replaced = max(replaced, dated, key=lambda as_of: as_of.latest)
     return found

@@ -221,6 +221,8 @@ class Load(Struct, frozen=True, kw_only=True):
     origin: str = ""  # as in `LoadSettings`
     as_of_time: time | None = None
     since_us: int = 0  # in a trial's answer: a full load would keep the rows from this stamp on
+    again: bool = False  # this and the next as it was declared, once it has committed
+    any_day: bool = False
 
     @property
     def exported(self) -> AsOf | None:

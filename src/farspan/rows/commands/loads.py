@@ -314,6 +314,8 @@ def _counted(running: OpenLoad, time_us: int) -> Load:
         rows=sum(part.rows for part in parts),
         entries=sum(part.entries for part in parts),
         erased_rows=sum(part.erased_rows for part in parts),
+        again=running.by_loads and running.again,
+        any_day=running.by_loads and running.any_day,
     )
 
 
