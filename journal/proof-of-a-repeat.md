@@ -33,7 +33,7 @@ A note is settled by a change with the same effect, or by the admin's waiver. Un
 The sum of batches is a field of the ledger, since receipts are forgotten. Those of loads and quarantines are worked out from what still counts, so repeating only a correction gives the same.
 A busy dataset could push all of a quiet one's notes out, so the newest of each is told again after every 2,000.
 
-Settled changes used to be told as whole notes. They are now three numbers each, 22 to a note, and each telling replaces the last. So a change that was given up, and later came back with a backup, counts again.
+Settled changes used to be told as whole notes. They are now three or four numbers each, 22 to a note, and each telling replaces the last. So a change that was given up, and later came back with a backup, counts again.
 
 ## What the test against a twin found
 
@@ -42,7 +42,8 @@ Settled changes used to be told as whole notes. They are now three numbers each,
 - After a second loss, erasures had the stamps of their first making, and loads those of their repeats, so the list put a load after an erasure that it had preceded.
   The highest stamp of an erasure's repeats failed when a leader's clock was behind, and the last one when a later restore went back to a past with the first.
   Only the order beside a readmission matters, so each erasure is now kept between its readmissions, whose notes are of the loads' own past.
-- Stamps therefore do not order two pasts. After a leap both count up from the same time in small steps, and can meet. So a change is known by its stamp together with its id and lines.
+- The repeat of a full load passed for a new export once its note was settled, and so covered what replaced machines had taken before it. A settled full load is now also known by its lines.
+- Stamps do not order two pasts. After a leap both count up from the same time in small steps, and can meet. So a change is known by its stamp together with its id and lines.
 
 It also found an older bug. If a later backup had been made under a leader whose clock was ahead, the first backup after the resumption took it for a forgotten one, and opened another loss. A restore now records the later backups that it has read.
 

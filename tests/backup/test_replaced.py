@@ -79,7 +79,7 @@ async def test_old_machines_stop_themselves_and_leave_the_site_alone(stage, stor
 
 
 @on_stage()
-async def test_old_machines_that_never_restarted_can_become_the_site_again(stage, store):
+async def test_machines_that_never_restarted_can_become_the_site_again(stage, store, by_snapshot):  # noqa: F811
     await backups(stage, "b").back_up(store)
     async with old_machines(stage) as old:
         await wipe(stage, "b")

@@ -11,7 +11,8 @@ from farspan.client.backups import BackupsClient
 from farspan.client.rows import RowsClient
 from farspan.client.versions import VersionsClient
 from farspan.errors import Conflict, NotReady, Refused, Unavailable
-from farspan.jobs.change_memory import BATCHES, STRAYS, ChangeMemory
+from farspan.jobs.change_memory import BATCHES, LOADS, STRAYS, ChangeMemory
+from farspan.rows.batch import Batch
 from tests.backup.staged import backups, resume, wipe
 from tests.backup.test_replaced import idle_old_machines, ingest, old_machines, put
 from tests.jobs.conftest import by_snapshot  # noqa: F401
@@ -115,6 +116,43 @@ async def test_an_export_stands_in_only_for_the_loads_that_old_machines_took_bef
         await asyncio.gather(*map(stage.start, "ac"))
         await eventually(lambda: stage.table("b").history.open_loss(), 60)
     with pytest.raises(Conflict, match=r"dataset d: load tuesday, saved at \S+ send"):
+        await resume(stage, "b")
+
+
+@on_stage()
+async def test_the_repeat_of_a_full_load_stands_in_for_nothing_that_old_machines_took(stage, store):
+    def load_all(**options):
+        client, lines = Client(stage.cluster["b"].connect()), {"user": ["first"], "item": [1]}
+        return asyncio.to_thread(client.ingest, "d", pa.table(lines), full=True, **options)
+
+    await backups(stage, "b").back_up(store)
+    await load_all()
+    await eventually(lambda: stage.services("a").jobs.notes.kept_for("b", LOADS))
+    async with old_machines(stage) as old:
+        await asyncio.gather(*map(stage.stop, "ac"))
+        await old.restart(*old.nodes)
+        await asyncio.to_thread(put, Client(old.connect()))
+        await asyncio.gather(*map(old.stop, list(old.hosts)))
+        await asyncio.gather(*map(stage.start, "ac"))
+        await wipe(stage, "b")
+        await backups(stage, "b").restore(store)
+        await load_all(replay=True)
+        await resume(stage, "b")
+        for node in old.nodes:
+            await old.start(node)
+        await eventually(lambda: stage.table("b").history.open_loss(), 60)
+    await check_late_is_asked_for(stage)
+
+
+@on_stage()
+async def test_an_equal_addition_of_the_live_site_is_no_repeat(stage, store):
+    played = Batch(["first"], [0, 1], [1], [1], "add")
+    async with cut_off_old_machines(stage, store) as old:
+        await Blocking(RowsClient(old.connect())).put("d", "once", played)
+        await stage.rows["b"].put("d", "twice", played)
+        await asyncio.gather(*map(stage.start, "ac"))
+        await eventually(lambda: stage.table("b").history.open_loss(), 60)
+    with pytest.raises(Conflict, match="dataset d: batch once, saved at"):
         await resume(stage, "b")
 
 

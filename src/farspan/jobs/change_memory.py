@@ -178,5 +178,5 @@ def _opened_ids(sealed: list[bytes], ciphers: list[AESSIV]) -> set[int]:
         if packed := changes.unseal(each, ciphers, b"ids"):
             ids.update(msgspec.msgpack.decode(packed, type=list[int]))
         else:
-            ids.update(Change.opened(each, ciphers).ids[:2])
+            ids.update(Change.opened(each, ciphers).ids[:-1])
     return ids - {0}

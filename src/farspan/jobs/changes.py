@@ -71,7 +71,12 @@ class Change(Struct, frozen=True, array_like=True):
     @property
     def ids(self) -> tuple[int, ...]:
         """All by which a site knows a settled change. Later notes point to its stamp."""
-        return self.time_us, self.identity, self.sealed_id
+        return self.time_us, self.identity, self.export_id, self.sealed_id
+
+    @property
+    def export_id(self) -> int:
+        """Of a full load, which its repeat shares."""
+        return int.from_bytes(self.lines) if self.full_since_us else 0
 
     @property
     def saved_us(self) -> int:

@@ -204,7 +204,7 @@ def _unplaced_words(site: SiteServices, notes: list[Change]) -> Iterator[str]:
             f"site {site.name} has lost {len(known)} changes of a dataset that it lacks: "
             f"{'; '.join(named)}; create that dataset again, and repeat them"
         )
-    if unread := sum(not each.dataset for each in notes):
+    if unread := len({each.sealed_id for each in notes if not each.dataset}):
         yield (
             f"site {site.name} has lost up to {unread} changes whose notes no key of these nodes "
             "opens; put that time's authority.key beside a node's key, and start with empty nodes"

@@ -27,7 +27,7 @@ class Recovering(NamedTuple):
 
     back_us: int  # all that it has saved after this came after the loss, whatever the stamps say
     today: date  # the earliest that it can be
-    known_us: Collection[int] = ()  # the stamps of the changes that earlier losses have settled
+    settled: Collection[int] = ()  # the `ids` of the changes that earlier losses have settled
     erasures: Sequence[Note] = ()  # that the dataset owes, with its readmissions
     open_us: Collection[int] = ()  # when each of its unsettled losses was found
 
@@ -120,12 +120,12 @@ class _Judge:
                 self._named[_id(each)].append(each)
             else:
                 self._others[each.kind, each.lines].append(each)
-                self._exports[each.day] += [each] * bool(
-                    each.full_since_us and each.lines not in lines
-                )
+                is_new = each.lines not in lines and each.export_id not in site.settled
+                self._exports[each.day] += [each] * bool(each.full_since_us and is_new)
         self._stamps = {0, *changes.stamps_of(ledger)}
         roots = (each for each in lost if each.named and each.after_us in self._stamps)
         self._forks_us = {each.kind: each.after_us for each in roots}  # the last in both pasts
+        self._replays_us = min(site.open_us, default=FOREVER_US)
         self._used = set[object]()  # an addition stands in for only one
 
     def quarantines(self) -> Iterator[Due]:
@@ -201,7 +201,7 @@ class _Judge:
         whole = [own for own in chain(*self._exports.values()) if own.history or not own.day]
         gaps = {}
         for each in self._all_lost:
-            if each.after_us in known or each.after_us in self._site.known_us:
+            if each.after_us in known or each.after_us in self._site.settled:
                 continue
             gap = replace(each, time_us=each.after_us, day=None, as_of=None)
             has_expired = day_of(each.saved_us) + timedelta(1) < first_day
@@ -227,6 +227,9 @@ class _Judge:
             is_original = lost.loss_us > 0 and own.time_us > fork_us
             return own.lines == lost.lines and (is_original or own.name == lost.name != "")
         if own.lines == lost.lines:
+            may_recur = own.op == "add" and (lost.again or lost.kind == "batch")
+            if may_recur and own.name != lost.name and own.time_us <= self._replays_us:
+                return False  # it was an event of its own
             return self._left_out.is_alike(own, lost)
         if (_id(own), own.lines) in self._lost_lines:  # those that the lost one corrected
             return False
