@@ -134,7 +134,6 @@ def test_a_read_error_seals_nothing(site, tmp_path, monkeypatch):
 
     site.declare()
     lay_out(tmp_path, "monday/a.csv")
-    monkeypatch.setattr("farspan.cli.nightly.PAUSES_S", (0, 0))
     with monkeypatch.context() as patch, pytest.raises(Unavailable, match="Input/output error"):
         for name in "stat", "lstat", "listdir":
             patch.setattr(os, name, failing(getattr(os, name)))
@@ -284,8 +283,7 @@ def test_no_empty_run_makes_a_night_forget_that_it_adds(site, tmp_path, ops):
 
 
 @pytest.mark.parametrize("days", [3, 365, 400])
-def test_a_night_that_lies_ahead_is_not_sealed_for_lack_of_files(site, tmp_path, monkeypatch, days):
-    monkeypatch.setattr("farspan.cli.nightly.PAUSES_S", ())
+def test_a_night_that_lies_ahead_is_not_sealed_for_lack_of_files(site, tmp_path, days):
     site.declare(TODAY)
     with pytest.raises((BadInput, NotReady), match="but today is"):
         run_night(site, tmp_path, night := str(TODAY + timedelta(days)), allow_empty=True)

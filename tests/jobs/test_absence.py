@@ -7,7 +7,8 @@ from unittest import mock
 import pytest
 
 from farspan.border.service import Border
-from farspan.cli.nightly import _run_night
+from farspan.client.jobs import JobsClient
+from farspan.client.nights import NightRun
 from farspan.errors import BadInput, Forbidden, NotReady, Refused, Unavailable
 from farspan.jobs import repair
 from farspan.jobs.api import JobRequest, Resume
@@ -262,7 +263,9 @@ async def test_a_night_goes_on_at_its_deadline_without_a_late_or_wiped_site(stag
         for site in sealed_at:
             await stage.rows[site].seal("w", label)
         request = JobRequest(model="n", wait_for_seal=label, deadline_s=1)
-        return await asyncio.to_thread(_run_night, stage.cluster["b"].connect(), request, label)
+        return await asyncio.to_thread(
+            NightRun(JobsClient(stage.cluster["b"].connect()), request).run
+        )
 
     await stage.rows["a"].create_dataset("w", columns=4, window_days=7)
     await stage.jobs["a"].create_model(ModelSpec(name="n", dataset="w", k=2, min_sites=2))

@@ -63,6 +63,7 @@ ALLOWED = {
         "POST /v1/models",
         "POST /v1/plans",
         "POST /v1/absentees",
+        "POST /v1/nights",
         "GET /v1/jobs",
         "PUT /v1/jobs/{job}",
         "GET /v1/jobs/{job}",

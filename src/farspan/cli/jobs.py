@@ -26,8 +26,10 @@ from farspan.cli.options import (
     parse_bytes,
 )
 from farspan.client.jobs import JobsClient
+from farspan.client.nights import NightRun
 from farspan.errors import EXIT_HELD_BACK, BadInput, Refused
 from farspan.jobs.api import (
+    NEW_JOB,
     NOTICED_WAIT_S,
     Footprint,
     JobRequest,
@@ -36,9 +38,11 @@ from farspan.jobs.api import (
     Why,
     iso_time,
 )
+from farspan.specs import SolverSettings
 from farspan.units import describe_bytes, describe_count, parse_seconds
 
-NEW_JOB = "; submit a new "  # in the reason of a job that another could make up for
+NIGHT_DEADLINE = "6h"
+NIGHT_DEADLINE_HELP = "Refuse the job after this long, or with --min-sites, omit late sites."
 _NEEDS = "memory a node", "spilled to disk", "disk a node"
 
 app = typer.Typer()
@@ -114,6 +118,37 @@ def submit(
         _wait(profile, status.job, timeout_s, as_json)
     else:
         show(status, as_json, headline(status))
+
+
+@job_app.command("night")
+@grouped
+def run_night(
+    model: str,
+    night: Annotated[str, typer.Argument(help="The label that every site seals.")],
+    settings: SolverOptions,
+    cap: Cap = None,
+    deadline: Annotated[str, Option(help=NIGHT_DEADLINE_HELP)] = NIGHT_DEADLINE,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Run or await a night's job as `farspan nightly` does, without loading anything."""
+    request = night_request(model, night, settings, cap, deadline)
+    status = NightRun(_client(profile), request, note, narrator()).run()
+    show(status, as_json, headline(status))
+    check_not_held_back(status)
+
+
+def night_request(
+    model: str, night: str, settings: SolverSettings, cap: str | None, deadline: str
+) -> JobRequest:
+    return checked(
+        JobRequest,
+        model=model,
+        settings=settings,
+        wait_for_seal=night,
+        cap_bytes=parse_bytes(cap) if cap else None,
+        deadline_s=parse_seconds(deadline),
+    )
 
 
 @job_app.command("wait")

@@ -10,7 +10,18 @@ from msgspec.structs import replace
 
 from farspan.client.connection import Connection, url
 from farspan.errors import Conflict, FarspanError, NotReady, Refused
-from farspan.jobs.api import SURVEY_S, JobRequest, JobStatus, ModelStatus, Prediction, Spread, Why
+from farspan.jobs.api import (
+    NIGHT_S,
+    SURVEY_S,
+    JobRequest,
+    JobStatus,
+    ModelStatus,
+    Night,
+    NightJob,
+    Prediction,
+    Spread,
+    Why,
+)
 from farspan.specs import Forecast, ModelSpec
 
 POLL_S = 5.0
@@ -90,6 +101,13 @@ class JobsClient:
     def renewal(self, request: JobRequest, job: str) -> str:
         """The id that `submit` with `renew` would use now."""
         return self._connection.call("POST", url("jobs", job, "renewal"), str, json=request)
+
+    def night(self, night: Night) -> NightJob:
+        """Find the night's job, or have the model's home start one."""
+        timeout_s = self._connection.timeout_s + NIGHT_S
+        return self._connection.call(
+            "POST", url("nights"), NightJob, json=night, timeout_s=timeout_s
+        )
 
     def status(self, job: str, wait_s: float = 0.0) -> JobStatus:
         """The status now, or as soon as it is final within `wait_s` (up to 30)."""

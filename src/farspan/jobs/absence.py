@@ -1,16 +1,17 @@
 """Jobs without some sites: the consent of those that remain, and their vote for a new home."""
 
 import asyncio
+from functools import partial
 
 from msgspec import Struct
 
 from farspan.concurrency import Backoff, together
 from farspan.errors import BadInput, Conflict, FarspanError, Refused, Unavailable
 from farspan.failpoints import failpoint
-from farspan.jobs import votes
+from farspan.jobs import night_rules, votes
 from farspan.jobs.api import JobRequest, Model, iso_time
 from farspan.jobs.commands import Declare, HearHome, Resolve
-from farspan.jobs.protocol import Count, Outcome
+from farspan.jobs.protocol import Count, Definition, Outcome
 from farspan.jobs.reach import unless_down
 from farspan.jobs.site import CALL_TIMEOUT_S, LONGEST_PAUSE_S, RETRY_S, SiteServices
 from farspan.specs import Name
@@ -30,6 +31,7 @@ class Reply(Struct, frozen=True):
     model: Model  # with the home that it has voted for
     number: Count  # the highest that it has seen a job of the model have
     objection: str | None = None
+    kept: tuple[Count, ...] = ()  # its published versions
 
 
 CANVASS: Method[Ballot, Reply] = Method("jobs.canvass", Ballot, Reply)
@@ -41,6 +43,9 @@ IS_READY: Method[tuple[str, str | None], bool] = Method(
     "jobs.is_ready", tuple[Name, Name | None], bool
 )
 """Whether a site has no loss to settle, and has sealed a dataset's label, if one is given."""
+MODEL_OF: Method[str, Model | None] = Method("jobs.model_of", Name, Model | None)
+WAS_REFUSED: Method[tuple[str, int], bool] = Method("jobs.was_refused", tuple[Name, Count], bool)
+"""Whether a site has refused the job of that id and time, once its home was deposed."""
 ABSENTEES: Method[JobRequest, list[str]] = Method("jobs.absentees", JobRequest, list[str])
 
 
@@ -64,10 +69,27 @@ def home_of(site: SiteServices, request: JobRequest) -> str:
     return votes.home_for(model, site.sites_of(request)) if request.without else model.home
 
 
-def check_decides(site: SiteServices, request: JobRequest, asker: str) -> None:
+async def learn_model(site: SiteServices, request: JobRequest) -> None:
+    """Only its home declares a model, and that may have left before every site had it."""
+    for peer in site.peers_of(request) if request.without else ():
+        model = site.state.models.get(request.model)
+        if model and site.rows.has_dataset(model.spec.dataset):
+            return
+        site.check_takes_declarations()
+        call = site.border.call(peer, MODEL_OF, request.model, timeout_s=CALL_TIMEOUT_S)
+        cause = f"the job needs site {peer}, which does not answer"
+        if (model := await unless_down(site, peer, call, cause)) and not site.state.is_deleted(
+            model
+        ):
+            await site.copy_items(peer, model.spec.dataset)
+            await site.propose(Declare(model))
+
+
+async def check_decides(site: SiteServices, request: JobRequest, asker: str) -> None:
     """Raise unless a request is this site's to decide."""
     if request.without and (refusal := site.state.refusal()):  # it may lack even the model
         raise Refused(refusal.reason)
+    await learn_model(site, request)
     if (home := home_of(site, request)) == site.name:
         return
     if request.without or site.state.model(request.model).term:
@@ -110,11 +132,13 @@ def objection(site: SiteServices, without: tuple[str, ...], time_us: int) -> str
 
 
 def check_consent(site: SiteServices, name: str) -> None:
-    """Raise Refused if this site objects to a job, and has not yet promised."""
+    """Raise Refused if this site objects to a job or knows it needless, and has not promised."""
     job = site.state.job(name)
     without = job.definition.request.without
     if not job.promised and (cause := objection(site, without, job.submitted_us)):
         raise Refused(cause)
+    if not job.promised and (needless := night_rules.refusal(site.state, job.definition)):
+        raise Refused(needless.reason)
 
 
 async def watch_consent(site: SiteServices, name: str) -> None:
@@ -123,34 +147,72 @@ async def watch_consent(site: SiteServices, name: str) -> None:
         await site.host.log.changed()
 
 
-async def canvass(site: SiteServices, request: JobRequest) -> None:
-    """Raise unless all of a job's sites consent. If its home is absent, they elect this site.
+async def canvass(site: SiteServices, request: JobRequest) -> set[int]:
+    """Raise unless all of a job's sites consent. Returns the versions that any of them keeps.
 
-    The first round only asks, so that a home never moves without every consent.
+    They tell this site of the versions and choices that it has missed.
     """
-    await _poll(site, request)
-    model = site.state.model(request.model)
-    if model.home != site.name == home_of(site, request):
-        site.state.check_caught_up()
-        failpoint("jobs.before_move")
-        await site.propose(Declare(votes.moved(model, site.name, site.sites)))
-        failpoint("jobs.after_move")
-        await _poll(site, request)
-
-
-async def _poll(site: SiteServices, request: JobRequest) -> None:
     ballot = Ballot(site.state.model(request.model), request.without)
 
     async def ask(where: str) -> Reply:
-        call = site.border.call(where, CANVASS, ballot, timeout_s=CALL_TIMEOUT_S)
-        cause = f"the job needs the consent of site {where}, which does not answer"
-        return await unless_down(site, where, call, cause)
+        reply = await site.border.call(where, CANVASS, ballot, timeout_s=CALL_TIMEOUT_S)
+        if where != site.name and not reply.objection:
+            await site.trade_choices(where)
+        return reply
 
-    replies = await together(map(ask, site.sites_of(request)))
+    cause = "the job needs the consent of site {}, which does not answer"
+    sites = site.sites_of(request)
+    replies = await together(unless_down(site, s, ask(s), cause.format(s)) for s in sites)
     if objections := dict.fromkeys(reply.objection for reply in replies if reply.objection):
         raise Refused(". And ".join(objections))
     for model, number in {(reply.model, reply.number) for reply in replies}:
         await site.propose(HearHome(model, number))
+    return {number for reply in replies for number in reply.kept}
+
+
+async def take_over(site: SiteServices, request: JobRequest) -> None:
+    """If the job's home is absent, have its sites elect this one. They must have consented."""
+    model = site.state.model(request.model)
+    if model.home != site.name == home_of(site, request):
+        if request.forecast:
+            raise Refused(
+                f"without site {model.home}, it would move the home of model {request.model}"
+            )
+        site.state.check_caught_up()
+        failpoint("jobs.before_move")
+        await site.propose(Declare(votes.moved(model, site.name, site.sites)))
+        failpoint("jobs.after_move")
+        await canvass(site, request)
+
+
+async def was_refused(site: SiteServices, definition: Definition) -> bool:
+    """For a site that has lost its vote: whether the others have refused a job on its word."""
+    asked, peers = (definition.job, definition.submitted_us), site.peers_of(definition.request)
+    return any(
+        await together(
+            site.border.call(peer, WAS_REFUSED, asked, timeout_s=CALL_TIMEOUT_S)
+            for peer in peers
+            if peer != definition.home
+        )
+    )
+
+
+async def absentees(site: SiteServices, request: JobRequest) -> list[str]:
+    """The sites that a job would wait for now, or be refused by after a loss."""
+    asked = site.state.model(request.model).spec.dataset, request.wait_for_seal
+
+    async def is_ready(where: str) -> bool:
+        call = site.border.call(where, IS_READY, asked, timeout_s=2 * CALL_TIMEOUT_S)
+        try:
+            return await unless_down(site, where, call, f"site {where} does not answer")
+        except Unavailable:
+            if where == site.name:
+                raise
+            return False
+
+    sites = site.sites
+    ready = await together(map(is_ready, sites))
+    return [where for where, answer in zip(sites, ready, strict=True) if not answer]
 
 
 async def resolve_once_deposed(site: SiteServices, name: str) -> None:
@@ -192,9 +254,11 @@ class Absence:
         site.serve(CANVASS, self._vote)
         site.serve(COMMIT_OF, self._commit_of)
         site.serve(IS_READY, self._is_ready)
-        site.host.rpc.serve(ABSENTEES, self._absentees)
+        site.serve(MODEL_OF, self._model_of)
+        site.serve(WAS_REFUSED, self._was_refused)
+        site.host.rpc.serve(ABSENTEES, partial(absentees, site))
 
-    async def _vote(self, _peer: str, ballot: Ballot) -> Reply:
+    async def _vote(self, peer: str, ballot: Ballot) -> Reply:
         site, name = self._site, ballot.model.spec.name
         await site.host.log.sync()
         site.check_not_in_doubt()
@@ -208,7 +272,10 @@ class Absence:
         failpoint("jobs.after_vote")
         if not site.state.shares(name, ballot.model.id):  # the job brings it, or is refused
             return Reply(ballot.model, 0)
-        return Reply(site.state.model(name), site.state.highest_number(name))
+        if peer != site.name:
+            await site.brief(peer)
+        kept = tuple(each.version for each in site.versions.kept(name))
+        return Reply(site.state.model(name), site.state.highest_number(name), kept=kept)
 
     async def _commit_of(self, _peer: str, asked: tuple[Model, str, int]) -> Outcome | None:
         site, (model, name, submitted_us) = self._site, asked
@@ -216,23 +283,15 @@ class Absence:
         await site.propose(HearHome(model, 0))
         return votes.commit_of(site.state, name, submitted_us)
 
-    async def _absentees(self, request: JobRequest) -> list[str]:
-        """The sites that a job would wait for now, or be refused by after a loss."""
-        site = self._site
-        asked = site.state.model(request.model).spec.dataset, request.wait_for_seal
+    async def _model_of(self, _peer: str, name: str) -> Model | None:
+        state = self._site.state
+        return None if name in state.apart else state.models.get(name)
 
-        async def is_ready(where: str) -> bool:
-            call = site.border.call(where, IS_READY, asked, timeout_s=2 * CALL_TIMEOUT_S)
-            try:
-                return await unless_down(site, where, call, f"site {where} does not answer")
-            except Unavailable:
-                if where == site.name:
-                    raise
-                return False
-
-        sites = site.sites
-        ready = await together(map(is_ready, sites))
-        return [where for where, answer in zip(sites, ready, strict=True) if not answer]
+    async def _was_refused(self, _peer: str, asked: tuple[str, int]) -> bool:
+        await self._site.host.log.sync()
+        job = self._site.state.find(asked[0])
+        same = job and job.definition.submitted_us == asked[1]
+        return bool(job and same and job.fenced and job.outcome)
 
     async def _is_ready(self, _peer: str, asked: tuple[str, str | None]) -> bool:
         site, (dataset, label) = self._site, asked

@@ -4,9 +4,9 @@ import math
 from time import monotonic
 
 from farspan.concurrency import wait_at_most
-from farspan.errors import BadInput, Conflict, NotFound, Refused, Unavailable
+from farspan.errors import BadInput, Conflict, NotFound, NotReady, Refused, Unavailable
 from farspan.failpoints import failpoint
-from farspan.jobs import absence, byte_cap, votes
+from farspan.jobs import absence, byte_cap, night_rules, votes
 from farspan.jobs.api import JobRequest, Prediction
 from farspan.jobs.commands import Accept, Decide, Withdraw
 from farspan.jobs.protocol import CANCEL, SUBMIT, Outcome, Submission
@@ -36,13 +36,13 @@ class Admission:
         if not site.state.find(submission.job):
             await site.until(lambda: not site.state.unasked, JOIN_WAIT_S)  # it may have lost it
         if not site.state.find(submission.job):
-            await self._await_briefing()
-            self._check_site()
+            await self.check_takes_jobs()
             if submission.request.without:
                 absence.check_request(site, submission.request)
+                await absence.learn_model(site, submission.request)
         home = absence.home_of(site, submission.request)
         if home == site.name:
-            await self._accept(submission)
+            await self.accept(submission)
         elif job := site.state.submitted(submission):
             # A repeat: this site has joined, but the home may still be waiting for others.
             age_s = max(0, site.host.now_us() - job.submitted_us) / 1e6
@@ -57,12 +57,13 @@ class Admission:
             if not await site.until(lambda: site.state.find(submission.job), JOIN_WAIT_S):
                 raise Unavailable(f"site {home} took job {submission.job}, but has not sent it yet")
 
-    async def _await_briefing(self) -> None:
-        """Just after a start, give the other sites a moment to say that a home has moved."""
+    async def check_takes_jobs(self) -> None:
+        """Just after a start, it gives the other sites a moment to say that a home has moved."""
         site = self._site
         enough = votes.enough_to_hear(len(site.sites))
         heard = site.host.log.until(lambda: len(site.peers) - len(site.unchecked_by()) >= enough)
         await wait_at_most(heard, max(0.0, site.started()[1] + JOIN_WAIT_S - monotonic()))
+        self._check_site()
 
     def _check_site(self) -> None:
         site = self._site
@@ -80,20 +81,22 @@ class Admission:
 
     async def _accept_for(self, peer: str, submission: Submission) -> None:
         self._runner.start_new_jobs()
-        absence.check_decides(self._site, submission.request, peer)
-        await self._accept(submission)
+        await absence.check_decides(self._site, submission.request, peer)
+        await self.accept(submission)
 
-    async def _accept(self, submission: Submission) -> None:
+    async def accept(self, submission: Submission) -> None:
+        """At the site that decides. The home moves last, so that no refusal leaves it moved."""
         site = self._site
         if not site.state.submitted(submission):
             await site.until(lambda: not site.state.unasked, JOIN_WAIT_S)
             self._check_site()
             self._check_request(request := submission.request)
-            if request.without:
-                await absence.canvass(site, request)
-            sized = await self._sizing.size_up(request, self._is_warm(request))
+            kept = await self._hear_majority(request) if request.without else None
+            warm = site.starts_from(request, self._parent(request, kept))
+            sized = await self._sizing.size_up(request, warm)
+            await absence.take_over(site, request)
             now_us = (await site.host.clock.read()).most_us
-            command = self._acceptance(submission, now_us, *sized)
+            command = self._acceptance(submission, self._parent(request, kept), now_us, *sized)
             failpoint("jobs.before_accept")
             await site.propose(command)
             failpoint("jobs.after_accept")
@@ -101,8 +104,39 @@ class Admission:
         if decider := self._runner.deciders.get(submission.job):
             await site.until(decider.all_joined, JOIN_WAIT_S)
 
+    async def _hear_majority(self, request: JobRequest) -> set[int]:
+        """Learn the job's sites' latest version. Returns the versions that they keep."""
+        site, name = self._site, request.model
+        kept = await absence.canvass(site, request)
+
+        def unheard() -> int | None:
+            return site.state.backlog.unheard(name, site.peers_of(request))
+
+        if not await site.until(lambda: not unheard(), JOIN_WAIT_S):
+            raise NotReady(site.behind_words(name, unheard(), "try again"))
+        model, unserved = site.state.model(name), self._unserved(request)
+        if cause := night_rules.objection(site.state, model, request, unserved):
+            raise Refused(cause)
+        return kept
+
+    def _unserved(self, request: JobRequest) -> tuple[int, ...]:
+        """The versions of its night that are held back, rolled back or overtaken."""
+        state, versions, name = self._site.state, self._site.versions, request.model
+        jobs = night_rules.jobs_of(state, state.model(name), request.wait_for_seal)
+        return tuple(
+            number
+            for number in (job.definition.version for job in jobs)
+            if versions.published(name, number)
+            if versions.unserved(name, number) or versions.rolled_back(name, number)
+        )
+
     def _acceptance(
-        self, submission: Submission, now_us: int, estimate_bytes: int, cap_bytes: int
+        self,
+        submission: Submission,
+        parent: int | None,
+        now_us: int,
+        estimate_bytes: int,
+        cap_bytes: int,
     ) -> Accept:
         site, request = self._site, submission.request
         model, sites = site.state.model(request.model), site.sites_of(request)
@@ -112,7 +146,7 @@ class Admission:
         return Accept(
             submission=submission,
             dataset_owner=dataset.owner,
-            parent=self._parent(request),
+            parent=parent,
             cap_bytes=cap_bytes,
             estimate_bytes=estimate_bytes,
             columns=dataset.columns,
@@ -125,6 +159,8 @@ class Admission:
             windowed=bool(dataset.window_days),
             meant=dataset.meant,
             term=model.term,
+            unserved=self._unserved(request) if request.without else None,
+            passes=True,
         )
 
     def _check_request(self, request: JobRequest) -> None:
@@ -132,13 +168,15 @@ class Admission:
         if (asked := request.allowance) and not 0 < asked.usual <= asked.most < math.inf:
             raise BadInput(f"an allowance needs 0 < usual <= most, unlike {asked}")
 
-    def _is_warm(self, request: JobRequest) -> bool:
-        return self._site.starts_from(request, self._parent(request))
-
-    def _parent(self, request: JobRequest) -> int | None:
+    def _parent(self, request: JobRequest, kept: set[int] | None = None) -> int | None:
+        """A job starts afresh if only absent sites have the version that an admin has chosen."""
         versions = self._site.versions
         if isinstance(request.parent, str):
-            return self._latest(request.model) if request.parent == "latest" else None
+            latest = self._latest(request.model) if request.parent == "latest" else None
+            chosen = versions.awaited().get(request.model)
+            return (
+                None if chosen and kept is not None and chosen.to == latest not in kept else latest
+            )
         deleted = request.parent < self._site.state.model(request.model).first_version
         if deleted or not versions.published(request.model, request.parent):
             raise NotFound(f"model {request.model} has no version {request.parent} to start from")
@@ -175,7 +213,8 @@ class Admission:
     async def dry_run(self, request: JobRequest) -> Prediction:
         self._runner.start_new_jobs()
         self._check_request(request)
-        return await self._sizing.dry_run(request, self._is_warm(request))
+        warm = self._site.starts_from(request, self._parent(request))
+        return await self._sizing.dry_run(request, warm)
 
 
 def _cancelled(by: str) -> Outcome:

@@ -2,15 +2,19 @@
 
 from itertools import takewhile
 
+from msgspec.structs import replace
+
 from farspan.errors import Refused
 from farspan.exposure.books import NO_DAY, Witnessed
+from farspan.exposure.ledger import weakest
 from farspan.exposure.service import Offer
 from farspan.exposure.unfinished import Receipt
 from farspan.jobs.api import JobRequest
+from farspan.jobs.protocol import Definition
 from farspan.jobs.site import SiteServices
 from farspan.jobs.state import Job
 from farspan.rows.expiry import day_of
-from farspan.specs import Cut, ModelSpec
+from farspan.specs import Cut, Guarantee, ModelSpec
 
 
 def restarts(site: SiteServices, request: JobRequest, parent: int | None) -> bool:
@@ -38,6 +42,23 @@ def offer(
     start = parent if site.starts_from(request, parent) else None
     terms = ahead, request.allowance, restart, request.without
     return budget.offer(model, request.settings, start, cut, *terms)
+
+
+def total_with_absent(site: SiteServices, definition: Definition, own: Guarantee) -> Guarantee:
+    """This site's total, raised to what earlier versions have stated of the absent sites.
+
+    That lacks whatever one of them has spent on a job since its last version.
+    """
+    ledger, totals = site.engine.budget.sharing(definition.dataset), [own]
+    jobs = sorted((site.state.closed | site.state.open).values(), key=lambda job: job.submitted_us)
+    begun = [job for job in jobs if job.plan and job.definition.dataset in ledger]
+    stated = [total for job in begun if (total := job.outcome and job.outcome.total_privacy)]
+    for absent in definition.request.without:
+        its = [job for job in begun if absent not in job.definition.request.without]
+        last = its[-1].outcome and its[-1].outcome.total_privacy if its else own
+        complete = bool(last and last.complete)
+        totals += [replace(total, complete=complete) for total in (own, *stated)]
+    return weakest(totals) or own
 
 
 async def receipt(site: SiteServices, job: Job) -> Receipt:

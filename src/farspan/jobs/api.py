@@ -24,8 +24,11 @@ from farspan.versions.api import Loss
 DAY_S = 86_400.0
 MAX_WAIT_S = 30.0  # the longest that one request may wait for a job to end
 SURVEY_S = 120.0  # the longest that a site may take to read a sample of its rows, for a dry run
+NIGHT_S = 60.0  # the longest that the sites may take to find or start a night's job
 NOTICED_WAIT_S = 10.0  # from which a wait for another site is shown as a problem
 DEADLINE_PASSED = " s passed with the job "  # in the reason of a job that ran out of time
+NEW_JOB = "; submit a new "  # in the reason of a job that another could make up for
+HAS_THE_NIGHT = " already has the night "  # in that of one that a fuller version has made needless
 LIMITS = tuple(
     name
     for name in ModelSpec.__struct_fields__
@@ -97,6 +100,21 @@ class JobRequest(Spec, frozen=True, kw_only=True):
     forecast: Annotated[bool, ADDED] = False
     # Sites whose rows it leaves out. The others must be a majority, and all consent.
     without: Annotated[tuple[Name, ...], ADDED] = ()
+
+
+class Night(Spec, frozen=True):
+    """A scheduler's question which job is the night's. The request's seal names the night."""
+
+    request: JobRequest
+    overdue: bool = False  # it has waited until its deadline, so late sites may be left out
+    awaited: Name | None = None  # a job that it has seen commit: rows loaded since do not count
+
+
+class NightJob(Struct, frozen=True):
+    """The night's job."""
+
+    job: Name
+    silent: list[str] = []  # its sites that cannot say whether their rows have changed since
 
 
 class Plan(Struct, frozen=True, kw_only=True):

@@ -12,6 +12,7 @@ class Backlog(Struct):
 
     told: dict[str, dict[str, Missed]] = field(default_factory=dict)  # by site and model
     made_up: dict[str, Missed] = field(default_factory=dict)  # by model
+    stalled: dict[str, int] = field(default_factory=dict)  # by model: a version that no site sent
 
     def due_from(self, peer: str) -> dict[str, Missed]:
         """By model: what this site has yet to ask that one about."""

@@ -7,12 +7,12 @@ import logging
 from msgspec.structs import replace
 
 from farspan.concurrency import together, wait_at_most
-from farspan.errors import Conflict, FarspanError, Forbidden, NotReady
+from farspan.errors import Conflict, FarspanError, Forbidden, NotReady, Unavailable
 from farspan.exposure.books import Witnessed
 from farspan.failpoints import failpoint
-from farspan.jobs import repair
+from farspan.jobs import repair, votes
 from farspan.jobs.change_memory import ChangeMemory
-from farspan.jobs.commands import Ask, CatchUp, Disown, Fetched, MakeUp, Recollect, Redeliver
+from farspan.jobs.commands import Ask, CatchUp, Disown, Fetched, MakeUp, Recollect, Redeliver, Stall
 from farspan.jobs.declarations import PIECE_TIMEOUT_S
 from farspan.jobs.erasure_memory import ErasureMemory
 from farspan.jobs.protocol import Directive, Inventory, VersionName
@@ -86,8 +86,24 @@ class CatchingUp:
                 pause_s = RETRY_S
             except FarspanError as error:
                 logger.warning("cannot catch up with site %s yet: %s", peer, error)
+                await self._stall_if_cut_off()
                 news = site.host.log.until(lambda: site.state.history.heard_from(peer) != heard)  # noqa: B023
                 await wait_at_most(news, pause_s := min(2 * pause_s, LONGEST_PAUSE_S))
+
+    async def _stall_if_cut_off(self) -> None:
+        """For each model of which only sites that are away could tell it more."""
+        site, backlog = self._site, self._site.state.backlog
+        reached = [peer for peer in site.peers if peer not in site.unreachable()]
+        for model in list(site.state.models):
+            if (number := backlog.unheard(model, site.peers)) and not backlog.unheard(
+                model, reached
+            ):
+                await self._stall(model, number)
+
+    async def _stall(self, model: str, number: int) -> None:
+        backlog = self._site.state.backlog
+        if self._site.missed(model) and number > backlog.stalled.get(model, 0):
+            await self._site.propose(Stall(model, number))
 
     async def _standing_of(self, peer: str) -> Standing:
         """After a loss, the answer of a site that may yet get its own past back does not count.
@@ -141,7 +157,7 @@ class CatchingUp:
         finished = await site.border.call(peer, FINISHED, known, timeout_s=PIECE_TIMEOUT_S)
         failpoint("jobs.before_catch_up")
         for first in range(0, len(finished), JOBS_A_COMMAND):
-            await site.propose(Recollect(finished[first : first + JOBS_A_COMMAND], True))
+            await site.propose(Recollect(finished[first : first + JOBS_A_COMMAND], True, True))
         # The choices come before any version, which might otherwise become the latest.
         models = replace(inventory, latest={}, kept={})
         await site.propose(CatchUp(peer, models, NOT_YET, site.name, True))
@@ -179,9 +195,12 @@ class CatchingUp:
         return replace(inventory, models=models, datasets=datasets)
 
     def _may_have_committed(self, job: Job) -> bool:
-        """Unknown to this site, and with no word of it to come from its home."""
+        """It, or a later home's job of its id, with no word of that to come to this site."""
         forgotten = job.presumed and job.outcome and job.definition.home != self._site.name
-        return not job.committed and bool(forgotten or self._site.state.is_homeless(job))
+        outvoted = not job.plan and votes.is_deposed(self._site.state, job.definition)
+        return not job.committed and bool(
+            forgotten or outvoted or self._site.state.is_homeless(job)
+        )
 
     async def _copy_dataset(self, peer: str, dataset: Dataset) -> None:
         site = self._site
@@ -234,6 +253,9 @@ class CatchingUp:
                 await repair.copy_version(site, model, version.number, version.job)
         except repair.Nowhere:  # it was retired meanwhile, so a later one is the latest
             await site.propose(Ask(site.peers))
+        except Unavailable:
+            await self._stall(model, version.number)
+            raise
         await site.propose(Fetched(model, version, offered=True))
 
     def _kept_once(self) -> list[tuple[str, VersionName]]:

@@ -3,7 +3,9 @@
 from msgspec import Struct
 
 from farspan.concurrency import Backoff, together
+from farspan.errors import NotReady
 from farspan.jobs import repair
+from farspan.jobs.briefing import HEAR_MAJORITY
 from farspan.jobs.commands import HoldChoices
 from farspan.jobs.site import CALL_TIMEOUT_S, SiteServices
 from farspan.jobs.telling import Teller
@@ -40,15 +42,22 @@ class Choices:
         self._site = site
         site.versions.reads.peers = lambda: site.peers
         site.versions.reads.committed = self._committed
-        site.versions.reads.check_choices = self._check_all_are_known
+        site.versions.reads.check_choices = self._check_may_choose
         site.trade_choices = self._trade
         site.serve(TRADE, self._hear)
         site.host.log.while_leader("jobs.choices", self._run)
 
-    def _check_all_are_known(self) -> None:
-        self._site.check_has_heard()
-        if self._site.doubts_members() and any(self._site.state.held_choices.values()):
-            self._site.state.check_caught_up()
+    async def _check_may_choose(self, model: str) -> None:
+        """Only a site that cannot hear a majority chooses by the versions that it has."""
+        site = self._site
+        is_connected = await site.ask_leader(HEAR_MAJORITY, None)
+        await site.host.log.sync()
+        site.check_has_heard()
+        if site.doubts_members() and any(site.state.held_choices.values()):
+            site.state.check_caught_up()
+        if is_connected and (missed := site.missed(model)):
+            advice = "try again once it has, or choose at another site"
+            raise NotReady(site.behind_words(model, missed, advice))
 
     async def _run(self) -> None:
         site = self._site

@@ -145,6 +145,8 @@ class Accept(Struct, tag=True, kw_only=True):
     windowed: bool = False
     meant: Meant | None = None
     term: int = 0  # in which this site is the model's home
+    unserved: tuple[int, ...] | None = None  # as in `Definition`
+    passes: bool = False  # jobs that need a site which it leaves out do not count for the limit
 
 
 class Follow(Struct, tag=True):
@@ -158,6 +160,7 @@ class Follow(Struct, tag=True):
     accepted: Instant | None = None
     before_start: bool = False  # of the leader's process, by steady clocks, as any lost job was
     shared: bool = False  # as in `Timing`
+    replaces: bool = False  # a deposed home's job of the same id, if that has closed
 
 
 class Reopen(Struct, tag=True):
@@ -322,6 +325,7 @@ class Recollect(Struct, tag=True):
 
     directives: list[Directive]
     corrects: bool = False  # a commit overrules what this site had to presume
+    replaces: bool = False  # as in `Follow`
 
 
 class Fetched(Struct, tag=True):
@@ -361,6 +365,19 @@ class MakeUp(Struct, tag=True):
     kept: dict[str, int]  # by model: that site's newest version
 
 
+class Stall(Struct, tag=True):
+    """No site can send this one a version that it has missed, so its readers get the last one."""
+
+    model: str
+    number: int
+
+
+class HearNumbers(Struct, tag=True):
+    """Count the numbers that the jobs of models have had which are deleted since."""
+
+    numbers: dict[str, int]
+
+
 class _OnJob(Struct, tag=True):
     job: str
 
@@ -369,6 +386,7 @@ class FixPlan(_OnJob, tag="Fix"):
     """At the home: fix the plan, once."""
 
     plan: Plan
+    passes: bool = False  # as in `Accept`
 
 
 class Date(_OnJob):
@@ -492,5 +510,7 @@ Command = (
     | HearHome
     | HearMissed
     | MakeUp
+    | Stall
+    | HearNumbers
     | Resolve
 )

@@ -68,7 +68,7 @@ class Decider:
         return tuple(report.holdup for _, report in reports if report.holdup)
 
     async def run(self) -> None:
-        """Return once every site has the job's account."""
+        """Return once every site that needs it has the job's account."""
         site, job = self._site, self._job
         related = await site.clocks.related(job.accepted)
         accepted = related or site.host.steady()
@@ -108,9 +108,8 @@ class Decider:
     def _next_command(self, age_us: int, unseen_us: int) -> Command | None:
         site, job = self._site, self._job
         self._reports[site.name] = merged(self._reports.get(site.name), self._participant.report())
-        overdue = self._past_deadline or age_us >= job.definition.allowed_us
-        awaited = self._awaited() if overdue else None
-        may_start = site.state.may_start(site.name)
+        awaited = self._awaited() if self._is_overdue(age_us) else None
+        may_start = site.state.may_start(site.name, job.definition.request.without)
         holdups = self._participant.roll_call.absences() or self.holdups()
         return next_command(
             job,
@@ -120,7 +119,21 @@ class Decider:
             awaited=awaited,
             holdups=holdups,
             shared=self._is_shared(),
+            excused=self._excused(age_us),
         )
+
+    def _is_overdue(self, age_us: int) -> bool:
+        return self._past_deadline or age_us >= self._job.definition.allowed_us
+
+    def _excused(self, age_us: int) -> list[str]:
+        """The sites that are away at the deadline of a job that has ended before it began.
+
+        None can have spent or promised anything. One that has joined ends the job at that deadline
+        by itself, and asks for its account when it is back.
+        """
+        job = self._job
+        never_began = job.outcome and not (job.committed or job.plan or job.forgotten)
+        return list(self._site.unreachable()) if never_began and self._is_overdue(age_us) else []
 
     def _is_shared(self) -> bool:
         """The site that took the commit may have lost it since, so a published version counts."""
@@ -134,7 +147,13 @@ class Decider:
 
     async def _keep_told(self, peer: str, accepted: Instant) -> None:
         retired = self._site.until(lambda: peer not in self._job.allowances)
-        await race(self._tell_each_change(peer, accepted), retired)
+        await race(self._tell_each_change(peer, accepted), retired, self._excuse(peer, accepted))
+
+    async def _excuse(self, peer: str, accepted: Instant) -> None:
+        site = self._site
+        await site.until(lambda: self._job.account)
+        while peer not in self._excused(site.host.steady().us - accepted.us):
+            await asyncio.sleep(FIRST_REMINDER_S)
 
     async def _tell_each_change(self, peer: str, accepted: Instant) -> None:
         await self._site.until(lambda: self._site.agrees(peer))  # or it may know another home

@@ -78,11 +78,13 @@ def next_command(
     awaited: Collection[str] | None,
     holdups: Sequence[Finding] = (),
     shared: bool = False,
+    excused: Collection[str] = (),
 ) -> Command | None:
     """The next command for the home's log, or None if it can only wait.
 
     `awaited` is None until the deadline has passed, and then has the sites to name.
     `shared` says that a second site has had the job's commit.
+    `excused` has the sites that need not hear of the ending.
     """
     name = job.definition.job
     for report in reports.values():
@@ -93,7 +95,7 @@ def next_command(
     if job.committed and not (shared or job.account) and fenced and others <= fenced:
         return Reinstate(name, votes.MOVED)
     if job.outcome is not None:
-        if job.account or behind(job, reports, Stage.ENDED):
+        if job.account or set(behind(job, reports, Stage.ENDED)).difference(excused):
             return None
         return RecordAccount(name, _account(job, reports, age_us), _capacities(reports))
     if job.presumed:
@@ -188,7 +190,7 @@ def _fix(job: Job, reports: dict[str, Report]) -> FixPlan:
     repeat = all(report.repeated for report in reports.values())
     offers = [each.repeated if repeat else each.allowance for each in reports.values()]
     allowance = least(filter(None, [definition.request.allowance, *offers] * any(offers)))
-    return FixPlan(definition.job, replace(plan, allowance=allowance, repeat=repeat))
+    return FixPlan(definition.job, replace(plan, allowance=allowance, repeat=repeat), passes=True)
 
 
 def _cuts(reports: dict[str, Report]) -> dict[str, Cut]:

@@ -426,8 +426,9 @@ class Participant:
         )
         await site.until(lambda: self._remembered)
         self._losses = site.state.history.losses
-        if standing := site.engine.budget.standing(cut.dataset):
-            self._total_privacy = standing.total if solution.privacy else None
+        standing = site.engine.budget.standing(cut.dataset)
+        if standing and standing.total and solution.privacy:
+            self._total_privacy = allowance.total_with_absent(site, definition, standing.total)
         failpoint("jobs.before_hold")
         await site.versions.hold(manifest, blocks)
         await site.propose(Promise(self._name))

@@ -51,6 +51,11 @@ def past_deleted(state: Jobs, first: str) -> str:
     return _checked(name)
 
 
+def first_free(state: Jobs, first: str) -> str:
+    """The first id of a series that no job has."""
+    return _checked(next(name for name in _series(first) if not state.find(name)))
+
+
 class Renewal:
     """Runs on the leader. Only a model's home is sure to know of all its jobs."""
 
@@ -67,6 +72,7 @@ class Renewal:
         site.state.check_caught_up()
         if asked[1].without:
             absence.check_request(site, asked[1])
+            await absence.learn_model(site, asked[1])
         home = absence.home_of(site, asked[1])
         if home == site.name:
             return await self._renew_for(home, asked)
@@ -78,24 +84,31 @@ class Renewal:
         await self._site.host.log.sync()
         await self._site.settle()
         self._site.state.check_caught_up()
-        absence.check_decides(self._site, request, peer)
+        await absence.check_decides(self._site, request, peer)
         last, names = None, _series(first)
         while job := self._site.state.find(name := next(names)):
             last = job
         return last.definition.job if last and await self._stands(last, request) else _checked(name)
 
     async def _stands(self, job: Job, request: JobRequest) -> bool:
-        site, sites = self._site, self._site.sites_of(request)
-        if job.definition.request != request or site.state.deleted(job):
+        if job.definition.request != request or self.is_outdated(job):
             return False
-        if job.outcome and not (job.committed and sorted(job.outcome.cuts) == sites):
-            return False
-        if job.committed and self._was_in_vain(job):
-            return False
-        if request.cutoff_us is not None:
+        return not any(await together(self.changed_at(each, job) for each in self.fresh_sites(job)))
+
+    def is_outdated(self, job: Job) -> bool:
+        """Whether the same request needs another job, even if no row has changed."""
+        site, sites = self._site, self._site.sites_of(job.definition.request)
+        if site.state.deleted(job):
             return True
-        fresh = (each for each in sites if each not in request.keep_previous_cut)
-        return not any(await together(self._changed_at(each, job) for each in fresh))
+        if job.outcome and not (job.committed and sorted(job.outcome.cuts) == sites):
+            return True
+        return job.committed and self._was_in_vain(job)
+
+    def fresh_sites(self, job: Job) -> list[str]:
+        """Those whose present rows the same request would take."""
+        request = job.definition.request
+        sites = self._site.sites_of(request) if request.cutoff_us is None else []
+        return [each for each in sites if each not in request.keep_previous_cut]
 
     def _was_in_vain(self, job: Job) -> bool:
         """Whether readers do not get its version, and might get that of the same job run again."""
@@ -111,7 +124,7 @@ class Renewal:
         )
         return not publishing and bool(site.versions.unserved(model, number))
 
-    async def _changed_at(self, where: str, job: Job) -> bool:
+    async def changed_at(self, where: str, job: Job) -> bool:
         name = job.definition.job
         asked = name, columns_here(self._site, job.definition)
         call = self._site.border.call(where, CHANGED, asked, timeout_s=CALL_TIMEOUT_S)

@@ -216,10 +216,11 @@ async def _copy(site: SiteServices, manifest: Manifest, index: int) -> StagedBlo
     return await site.versions.import_block(manifest.job, payload, manifest.digests[index])
 
 
-def _payer(site: SiteServices, version: tuple[str, int]) -> str | None:
-    """A job that starts from the version, if there is one."""
+def _payer(site: SiteServices, version: tuple[str, int], peer: str) -> str | None:
+    """A job that starts from the version, if there is one in which that site takes part."""
     definitions = (job.definition for job in site.state.undecided())
-    return next((d.job for d in definitions if (d.model_name, d.parent) == version), None)
+    starting = (d for d in definitions if (d.model_name, d.parent) == version)
+    return next((d.job for d in starting if peer not in d.request.without), None)
 
 
 async def _from_any(
@@ -229,13 +230,13 @@ async def _from_any(
     request: Request,
     purpose: Purpose,
 ) -> Answer:
-    """Ask the sites in turn, nearest first."""
+    """Ask the sites in turn: first those that a job pays for, and of those the nearest."""
     copying = site.copying[version]
     await copying.backoff.wait(0)
     links, away = site.links(), site.unreachable()
 
-    def distance(peer: str) -> tuple[bool, float]:
-        return peer in away, links[peer].round_trip_s or 1.0
+    def distance(peer: str) -> tuple[bool, bool, float]:
+        return peer in away, not _payer(site, version, peer), links[peer].round_trip_s or 1.0
 
     timeout_s = BLOCK_TIMEOUT_S if purpose is Purpose.MESSAGES else MANIFEST_TIMEOUT_S
     errors: list[FarspanError] = []
@@ -244,7 +245,7 @@ async def _from_any(
             peer,
             method,
             request,
-            job=_payer(site, version),
+            job=_payer(site, version, peer),
             timeout_s=timeout_s,
             purpose=purpose,
             backoff=copying.backoff,

@@ -211,12 +211,7 @@ class Restores:
                 f"site {site.name} was restored, and has yet to get the latest version of model "
                 f"{model} from another site; versions can still be opened by number"
             )
-        missed = state.backlog.unheard(model, site.peers)
-        if missed := missed or (model in state.backlog.made_up and site.lacking(model)):
-            raise NotReady(
-                f"version {missed} of model {model} was made without site {site.name}, which is "
-                "catching up; versions can still be opened by number"
-            )
+        site.check_not_behind(model, "versions can still be opened by number")
         for peer in site.peers:
             held = state.held_choices.get(peer, {}).get(model)
             if held and state.shares(model, held.model_id) and outweighs(site, model, held):

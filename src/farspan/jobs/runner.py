@@ -8,9 +8,9 @@ from functools import partial
 
 from farspan.errors import Forbidden, Unavailable
 from farspan.failpoints import failpoint
-from farspan.jobs import byte_cap
+from farspan.jobs import absence, byte_cap, votes
 from farspan.jobs.calendar import Calendar
-from farspan.jobs.commands import Close, Follow, Reopen
+from farspan.jobs.commands import Close, Follow, HearHome, Reopen
 from farspan.jobs.decider import Decider
 from farspan.jobs.history_sync import HistorySync
 from farspan.jobs.participant import Participant
@@ -19,6 +19,7 @@ from farspan.jobs.protocol import (
     RECALL,
     REPORT,
     Answer,
+    Definition,
     Directive,
     Report,
     Stage,
@@ -28,6 +29,7 @@ from farspan.jobs.site import RETRY_S, SiteServices
 from farspan.jobs.statements import Statements
 from farspan.steady import Instant
 
+CLOSING_S = 2.0
 PROMPT_US = 1_000_000  # until this age, the job's submitter still waits for its answer
 
 logger = logging.getLogger(__name__)
@@ -103,6 +105,13 @@ class JobRunner:
             raise Forbidden(f"site {home} is not the home of job {name}")
         self.start_new_jobs()
         job, age_us, cutoff_us = site.state.find(name), timing.age_us, None
+        if replaces := bool(job and votes.gives_way(job, directive)):
+            await self._end_deposed(directive.definition)
+            job = None
+        is_first = not (timing.shared or directive.account)
+        has_lost_vote = not job or job.forgotten or not job.promised
+        if is_first and has_lost_vote and await self._comes_too_late(directive):
+            return Answer(heard, Report(job=name, fenced=True))
         if job is None and directive.definition.model_name not in site.state.models:
             site.check_takes_declarations()
         if job is None and directive.outcome is None:
@@ -115,7 +124,7 @@ class JobRunner:
             failpoint("jobs.before_follow")
             accepted = heard.before(age_us)
             timed = age_us, now_us, cutoff_us, accepted, accepted.us < self._started_us
-            await site.propose(Follow(site.name, directive, *timed, timing.shared))
+            await site.propose(Follow(site.name, directive, *timed, timing.shared, replaces))
             failpoint("jobs.after_follow")
             self.start_new_jobs()
         if participant := self.participants.get(name):
@@ -123,6 +132,20 @@ class JobRunner:
             return Answer(heard, participant.report())
         outcome, sent = site.state.job(name).outcome, site.border.sent_bytes(name)
         return Answer(heard, Report(job=name, stage=Stage.ENDED, outcome=outcome, sent_bytes=sent))
+
+    async def _end_deposed(self, successor: Definition) -> None:
+        """Return once the deposed home's job of the same id has closed here."""
+        site = self._site
+        await site.propose(HearHome(successor.model, 0))
+        if not await site.until(lambda: successor.job not in self.participants, CLOSING_S):
+            raise Unavailable(f"another job with the id {successor.job} has yet to end")
+
+    async def _comes_too_late(self, directive: Directive) -> bool:
+        """This site must not be the second to have a commit that it once told others it lacked."""
+        job = self._site.state.find(directive.definition.job)
+        if not (directive.outcome and directive.outcome.committed) or (job and job.committed):
+            return False
+        return await absence.was_refused(self._site, directive.definition)
 
     async def _cutoff_us(self, dataset: str, submitted: Instant, wall_us: int) -> int:
         """Takes in all that the site holds, but for what steady clocks show to be too recent."""

@@ -17,11 +17,13 @@ from farspan.jobs.absence import ABSENTEES, Absence
 from farspan.jobs.admission import Admission
 from farspan.jobs.api import (
     MAX_WAIT_S,
+    NIGHT_S,
     SURVEY_S,
     Finding,
     JobRequest,
     JobStatus,
     ModelStatus,
+    Night,
     Prediction,
     Spread,
     Why,
@@ -36,6 +38,7 @@ from farspan.jobs.erasure_memory import ErasureMemory
 from farspan.jobs.extension import Extensions
 from farspan.jobs.inspector import Inspector
 from farspan.jobs.models import create_model, set_limits
+from farspan.jobs.nights import NIGHT, Asked, Nights, name_of
 from farspan.jobs.notes import Notes
 from farspan.jobs.overlap_memory import OverlapMemory
 from farspan.jobs.protocol import CANCEL, SUBMIT, Submission
@@ -102,7 +105,7 @@ class JobService:
         CatchingUp(site, self.erasures, self.changes)
         Absence(site)
         Briefing(site)
-        Renewal(site)
+        Nights(site, admission, Renewal(site))
         Rivals(site)
         Choices(site)
         closings.Closings(site)
@@ -128,6 +131,7 @@ class JobService:
         route("GET", "/v1/datasets/{dataset}/spread", ANY_CLIENT, self._get_spread)
         route("POST", "/v1/plans", "submitter", self._dry_run)
         route("POST", "/v1/absentees", "submitter", self._absentees)
+        route("POST", "/v1/nights", "submitter", self._night)
         route("GET", "/v1/jobs", "submitter", self._list_jobs)
         route("PUT", "/v1/jobs/{job}", "submitter", self._submit)
         route("GET", "/v1/jobs/{job}", "submitter", self._get_job)
@@ -219,6 +223,15 @@ class JobService:
 
     async def _absentees(self, request: web.Request) -> web.Response:
         return json_response(await self._site.ask_leader(ABSENTEES, await _read_request(request)))
+
+    async def _night(self, request: web.Request) -> web.Response:
+        asked = Asked(await read_json(request, Night), who(request))
+        try:
+            return json_response(await self._site.ask_leader(NIGHT, asked, NIGHT_S))
+        except Refused as refusal:
+            job = asked.night.request
+            await self.refusals.note(Submission(name_of(job), job, asked.submitter), str(refusal))
+            raise
 
     async def _list_jobs(self, request: web.Request) -> web.Response:
         listing = query(request, _Listing)

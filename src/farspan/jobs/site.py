@@ -13,7 +13,7 @@ from farspan.border.api import LinkState, Purpose
 from farspan.border.exchange import Exchange
 from farspan.border.service import Border
 from farspan.concurrency import Backoff, Wakeup, first_of, wait_at_most
-from farspan.errors import Forbidden, NotOwnerYet, Refused, Unavailable
+from farspan.errors import Forbidden, NotOwnerYet, NotReady, Refused, Unavailable
 from farspan.exposure.service import Budget
 from farspan.jobs.api import JobRequest
 from farspan.jobs.carried_time import CarriedTime
@@ -218,6 +218,23 @@ class SiteServices:
             return wanted.number if recovering or wanted.job not in self.state.open else None
         return chosen.to if chosen and recovering else None
 
+    def missed(self, model: str) -> int | None:
+        """The newest version that was made without this site, until it has caught up."""
+        backlog = self.state.backlog
+        copying = self.lacking(model) if model in backlog.made_up else None
+        return backlog.unheard(model, self.peers) or copying
+
+    def check_not_behind(self, model: str, advice: str) -> None:
+        """Raise NotReady while it is getting a version that it has missed, unless it cannot."""
+        if (missed := self.missed(model) or 0) > self.state.backlog.stalled.get(model, 0):
+            raise NotReady(self.behind_words(model, missed, advice))
+
+    def behind_words(self, model: str, missed: int | None, advice: str) -> str:
+        return (
+            f"version {missed} of model {model} was made without site {self.name}, which is "
+            f"catching up; {advice}"
+        )
+
     @property
     def state(self) -> Jobs:
         return self._table.state
@@ -248,11 +265,12 @@ class SiteServices:
         """The other sites that are surely members still.
 
         A site that was restored may take a retired site for one. So it first hears from most of
-        the others, which know better.
+        the others, which know better. Any other site needs only a majority with itself.
         """
         since_us, membership = self.started()[0], self.state.membership
         heard = [peer for peer in self.peers if self.state.heard_us.get(peer, 0) > since_us]
-        if self.name not in self.sites or 2 * len(heard) <= len(self.peers):
+        is_sound = not (self.state.history.open_loss() or self.may_be_restored())
+        if self.name not in self.sites or 2 * len(heard) + is_sound <= len(self.peers):
             return []
         return [peer for peer in heard if not membership.would_retire(peer)]
 

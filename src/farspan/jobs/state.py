@@ -227,9 +227,14 @@ class Jobs(Struct):
                 "wiped, be restored or resume first. See `farspan status`"
             )
 
-    def may_start(self, home: str) -> bool:
-        """Whether a home may give one more job a plan."""
-        return sum(job.plan is not None for job in self.undecided(home)) < MAX_RUNNING
+    def ahead(self, home: str, without: tuple[str, ...]) -> list[Job]:
+        """A home's undecided jobs, but for those that may be waiting for one of these sites."""
+        jobs = self.undecided(home)
+        return [job for job in jobs if set(without) <= set(job.definition.request.without)]
+
+    def may_start(self, home: str, without: tuple[str, ...] = ()) -> bool:
+        """Whether a home may give a plan to one more job without these sites."""
+        return sum(job.plan is not None for job in self.ahead(home, without)) < MAX_RUNNING
 
     def submitted(self, submission: Submission) -> Job | None:
         """The job that an earlier try of this submission made."""

@@ -70,7 +70,8 @@ def _state(
     if job.outcome is None:
         if job.plan is None:
             is_ready = decider and not decider.laggards()
-            return "queued" if is_ready and not site.state.may_start(site.name) else "waiting"
+            has_room = site.state.may_start(site.name, definition.request.without)
+            return "queued" if is_ready and not has_room else "waiting"
         if participant.roll_call.absences() if participant else own_trouble(site):
             return "waiting"
         return "committing" if job.promised else "running"

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from farspan.errors import Conflict, NotReady, Refused
-from farspan.jobs import closing_rules, model_rules, old_deletions, votes
+from farspan.jobs import closing_rules, model_rules, night_rules, old_deletions, votes
 from farspan.jobs.api import Account, AgreedChange
 from farspan.jobs.commands import (
     Accept,
@@ -32,6 +32,7 @@ from farspan.jobs.commands import (
     HearHome,
     HearMark,
     HearMissed,
+    HearNumbers,
     HearView,
     HearWitness,
     HoldChoices,
@@ -57,13 +58,13 @@ from farspan.jobs.commands import (
     Revise,
     Settle,
     Spare,
+    Stall,
     Withdraw,
     WithdrawConsent,
 )
 from farspan.jobs.old_deletions import Claim, DropDataset, KeepDrop, NoteRepeat
 from farspan.jobs.protocol import (
     Definition,
-    Directive,
     Outcome,
 )
 from farspan.jobs.state import Job, Jobs, topic
@@ -115,9 +116,12 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
         case RecordAccount(name, account, capacities) if job := state.open.get(name):
             job.account = job.account or account
             state.capacities.update(capacities)
-        case FixPlan(name, plan) if job := state.open.get(name):
-            if job.outcome is None and state.may_start(job.definition.home):
+        case FixPlan(name, plan, passes) if job := state.open.get(name):
+            without = job.definition.request.without if passes else ()
+            if job.outcome is None and state.may_start(job.definition.home, without):
                 job.plan = job.plan or plan
+        case Decide(name, outcome) if outcome.committed and (job := state.open.get(name)):
+            job.outcome = job.outcome or night_rules.refusal(state, job.definition) or outcome
         case Accept():
             _accept(state, command, entry)
         case Follow():
@@ -182,8 +186,8 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             for job in state.undecided():
                 if job.presumed and state.is_homeless(job) and not state.unasked:
                     job.outcome, job.account = job.presumed, Account(0.0, {})
-        case Recollect(directives, corrects):
-            _recollect(state, directives, corrects)
+        case Recollect():
+            _recollect(state, command)
         case HoldChoices(peer, choices):
             state.held_choices[peer] = choices
         case Fetched(model, version, offered):
@@ -218,6 +222,11 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             state.backlog.hear(peer, missed)
         case MakeUp(peer, missed, kept):
             state.backlog.make_up(peer, missed, kept)
+        case Stall(name, number):
+            state.backlog.stalled[name] = max(number, state.backlog.stalled.get(name, 0))
+        case HearNumbers(numbers):
+            for name in sorted(numbers.keys() - state.apart):
+                state.count(name, numbers[name])
         case Promise(name) if job := state.open.get(name):
             votes.promise(state, job)
         case Close(name):
@@ -352,11 +361,12 @@ def _is_recorded(state: Jobs, unwitnessed: Loss, last_changes_us: dict[str, int]
     return same_kind and history.earliest_cutoffs_us == last_changes_us
 
 
-def _recollect(state: Jobs, directives: list[Directive], corrects: bool) -> None:
-    for directive in directives:
+def _recollect(state: Jobs, command: Recollect) -> None:
+    for directive in command.directives:
         definition, outcome = directive.definition, directive.outcome
-        if job := state.find(definition.job):
-            if corrects and job.definition == definition and outcome and outcome.committed:
+        job, may_replace = state.find(definition.job), definition.job not in state.open
+        if job and not (command.replaces and may_replace and votes.gives_way(job, directive)):
+            if command.corrects and job.definition == definition and outcome and outcome.committed:
                 job.outcome, job.account = outcome, directive.account
         else:
             state.closed[definition.job] = Job(
@@ -387,7 +397,10 @@ def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
         raise NotReady(f"the home of model {name} has just moved to site {model.home}")
     if name in state.apart:
         raise Refused(f"site {model.home} runs no such job: {model_rules.apart_words(name)}")
-    if len(state.undecided(model.home)) >= command.queue_limit:
+    if cause := night_rules.objection(state, model, submission.request, command.unserved):
+        raise Refused(cause)
+    without = submission.request.without if command.passes else ()
+    if len(state.ahead(model.home, without)) >= command.queue_limit:
         raise NotReady(
             f"site {model.home} already has {command.queue_limit} unfinished jobs, which is its "
             "limit; wait for one, or cancel it"
@@ -415,6 +428,7 @@ def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
         arithmetic=command.arithmetic,
         windowed=command.windowed,
         meant=command.meant or Meant(""),
+        unserved=command.unserved,
     )
     state.open[definition.job] = Job(
         definition=definition,
@@ -429,11 +443,13 @@ def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
 def _follow(state: Jobs, command: Follow, entry: Entry) -> None:
     directive, definition = command.directive, command.directive.definition
     job = state.find(definition.job)
-    if job is None:
+    is_closed = definition.job not in state.open
+    if job is None or (command.replaces and is_closed and votes.gives_way(job, directive)):
         if not (outvoted := votes.refusal(state, definition)):
             _check_number_is_free(state, definition)
         model_rules.declare(state, definition.model)
         state.count(definition.model_name, definition.version)
+        state.closed.pop(definition.job, None)
         job = state.open[definition.job] = Job(
             definition=definition,
             submitted_us=command.now_us - command.age_us,

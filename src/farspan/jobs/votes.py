@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from farspan.errors import NotReady
 from farspan.jobs.api import Model
-from farspan.jobs.protocol import Definition, Outcome
+from farspan.jobs.protocol import Definition, Directive, Outcome
 from farspan.jobs.state import Job, Jobs, Vote
 from farspan.specs import MAX_SITES
 
@@ -44,6 +44,13 @@ def is_deposed(state: Jobs, definition: Definition) -> bool:
     """Whether this site has voted for a later home than the job's."""
     model = state.models.get(definition.model_name)
     return bool(model and model.id == definition.model.id and model.term > definition.model.term)
+
+
+def gives_way(job: Job, directive: Directive) -> bool:
+    """Whether a later home's job has the id of one that never began, and now never can."""
+    old, new = job.definition.model, directive.definition.model
+    is_alive = directive.outcome is None or directive.outcome.committed
+    return is_alive and old.id == new.id and old.term < new.term and not (job.plan or job.committed)
 
 
 def commit_of(state: Jobs, name: str, submitted_us: int) -> Outcome | None:

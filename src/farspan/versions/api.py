@@ -99,6 +99,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     kept_previous_cut: list[str] = field(default_factory=list)  # sites whose newer rows are out
     empty_sites: list[str] = field(default_factory=list)  # whose night, by its seal, had no lines
     absent_sites: list[str] = field(default_factory=list)  # members whose rows it lacks
+    absent_rows: dict[str, int] = field(default_factory=dict)  # theirs, when last they took part
     losses: list[Loss] = field(default_factory=list)  # of every site, ever
     total_privacy: Guarantee | None = None  # of all jobs on the ledger up to this one, at any site
     retired_sites: list[str] = field(default_factory=list)  # whose rows no longer count

@@ -40,7 +40,8 @@ def measured(manifest: Manifest, parent: Manifest) -> Manifest:
         manifest,
         solution=replace(new, overlap=None, most_drift=most),
         drift=None if most and most > seen + _MOST_UNSEEN else round(seen, _DIGITS),
-        row_changes=_row_changes(new, old),
+        row_changes=_row_changes(new, parent),
+        absent_rows={s: n for s, n in _last_rows(parent).items() if s in manifest.absent_sites},
     )
 
 
@@ -123,11 +124,16 @@ def oddities(manifest: Manifest) -> list[str]:
     return found
 
 
-def _row_changes(new: Solution, old: Solution) -> dict[str, float]:
-    """Of the sites that both have. Versions of earlier releases have only the total."""
-    now, before = new.site_rows, old.site_rows
-    if now is None or before is None:
-        now, before = {"": new.rows}, {"": old.rows}
+def _last_rows(manifest: Manifest) -> dict[str, int]:
+    """By site, in the last version that it took part in."""
+    return manifest.absent_rows | (manifest.solution.site_rows or {})
+
+
+def _row_changes(new: Solution, parent: Manifest) -> dict[str, float]:
+    """Of the sites that took part before. Versions of earlier releases have only the total."""
+    now, before = new.site_rows, _last_rows(parent)
+    if now is None or parent.solution.site_rows is None:
+        now, before = {"": new.rows}, {"": parent.solution.rows}
     return {site: (now[site] - rows) / max(rows, 1) for site, rows in before.items() if site in now}
 
 

@@ -69,8 +69,8 @@ class Reads:
         """Raises while the site may have forgotten a model's latest version."""
         self.before_latest: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
         """Lets machines that a restore has replaced find that out."""
-        self.check_choices: Callable[[], None] = lambda: None
-        """Raises while it may have forgotten a choice that would outweigh a new one."""
+        self.check_choices: Callable[[str], Awaitable[None]] = lambda model: asyncio.sleep(0)
+        """Raises while it is behind on a model, or may have forgotten a weightier choice."""
         versions = "/v1/models/{model}/versions"
         host.api.route("GET", versions, ("reader", "submitter"), self._list)
         host.api.route("GET", versions + "/{version}", ("reader", "submitter"), self._open)
@@ -259,7 +259,7 @@ class Reads:
         by = f"{who.name}@{who.site}" if rollback.everywhere else None
         if by:
             await self._host.log.sync()
-            self.check_choices()
+            await self.check_choices(model)
         time_us = 0 if by else self._host.now_us()
         await self._table.propose(RollBack(model, rollback.to, rollback.current, by, True, time_us))
         if by:

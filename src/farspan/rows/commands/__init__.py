@@ -21,6 +21,7 @@ from farspan.rows.commands.datasets import (
     Delete,
     Merge,
     NoteHolders,
+    NoteMerged,
     Offer,
     Recut,
     SetApart,
@@ -72,6 +73,7 @@ Command = (
     | Declare
     | Yield
     | Merge
+    | NoteMerged
     | Recut
     | Delete
     | Unlearn

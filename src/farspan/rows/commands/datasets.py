@@ -210,6 +210,19 @@ class Merge(Change):
         return ledger.dataset
 
 
+class NoteMerged(Change):
+    """Another site has merged equal declarations of a dataset, of which this site has one."""
+
+    dataset: str
+    ids: tuple[str, ...]
+
+    def apply(self, state: State, entry: Entry) -> None:
+        ledger = state.ledgers.get(self.dataset)
+        if ledger and ledger.dataset.id in self.ids:
+            known = ledger.dataset.id, *ledger.former_ids
+            ledger.former_ids += [each for each in self.ids if each not in known]
+
+
 class Delete(Change):
     """Drop all that this site has of a dataset. Without an id, of its earlier generations."""
 
