@@ -126,14 +126,16 @@ class Decider:
         return self._past_deadline or age_us >= self._job.definition.allowed_us
 
     def _excused(self, age_us: int) -> list[str]:
-        """The sites that are away at the deadline of a job that has ended before it began.
+        """The sites that are away, once a job that never began is past its deadline and outdated.
 
         None can have spent or promised anything. One that has joined ends the job at that deadline
         by itself, and asks for its account when it is back.
         """
-        job = self._job
-        never_began = job.outcome and not (job.committed or job.plan or job.forgotten)
-        return list(self._site.unreachable()) if never_began and self._is_overdue(age_us) else []
+        site, job = self._site, self._job
+        if not job.outcome or job.committed or job.plan or job.forgotten:
+            return []
+        is_over = self._is_overdue(age_us) and site.state.has_ended_a_later(job)
+        return list(site.unreachable()) if is_over else []
 
     def _is_shared(self) -> bool:
         """The site that took the commit may have lost it since, so a published version counts."""

@@ -3,6 +3,8 @@
 A night is the jobs of one model that wait for the same seal, whatever their ids.
 """
 
+import math
+
 from farspan.jobs.api import HAS_THE_NIGHT, JobRequest, Model
 from farspan.jobs.protocol import Definition, Outcome
 from farspan.jobs.state import Job, Jobs
@@ -21,15 +23,19 @@ def jobs_of(state: Jobs, model: Model, night: str | None) -> list[Job]:
 
 
 def objection(
-    state: Jobs, model: Model, request: JobRequest, unserved: tuple[int, ...] | None
+    state: Jobs,
+    model: Model,
+    request: JobRequest,
+    unserved: tuple[int, ...] | None,
+    number: float = math.inf,
 ) -> str | None:
-    """Why a job may not commit. `unserved` is as in its definition."""
+    """Why a job with this number may not commit. `unserved` is as in its definition."""
     if unserved is None or not request.without:
         return None
     for job in jobs_of(state, model, request.wait_for_seal):
         fuller = job.definition
         lost = ", ".join(site for site in request.without if site not in fuller.request.without)
-        if lost and job.committed and fuller.version not in unserved:
+        if lost and job.committed and fuller.version < number and fuller.version not in unserved:
             return (
                 f"version {fuller.version} of model {model.spec.name}{HAS_THE_NIGHT}"
                 f"{request.wait_for_seal} with the rows of site {lost}, and no version without "
@@ -39,5 +45,7 @@ def objection(
 
 
 def refusal(state: Jobs, definition: Definition) -> Outcome | None:
-    cause = objection(state, definition.model, definition.request, definition.unserved)
+    cause = objection(
+        state, definition.model, definition.request, definition.unserved, definition.version
+    )
     return Outcome("refused", cause) if cause else None

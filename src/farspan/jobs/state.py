@@ -206,6 +206,12 @@ class Jobs(Struct):
             if job.outcome is None and home in (None, job.definition.home)
         ]
 
+    def has_ended_a_later(self, job: Job) -> bool:
+        """Whether a later job of the same model has an outcome."""
+        jobs, model = (*self.open.values(), *self.closed.values()), job.definition.model_name
+        later = (other for other in reversed(jobs) if other.cutoff_us > job.cutoff_us)
+        return any(other.outcome and other.definition.model_name == model for other in later)
+
     def highest_number(self, model: str) -> int:
         """The highest that this site has seen a job of the model have."""
         definitions = [job.definition for job in (self.open | self.closed).values()]
