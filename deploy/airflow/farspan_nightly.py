@@ -19,6 +19,7 @@ EXPORTS = os.environ.get("FARSPAN_EXPORTS", "/data/clicks")
 SCORES = os.environ.get("FARSPAN_SCORES", "/data/scores")
 BACKUPS = os.environ.get("FARSPAN_BACKUPS", "s3://backups/farspan")
 
+DEADLINE = "--deadline=6h"  # for a late export, and then for late sites
 EXIT_RETRY = 75
 CAUSES = {
     2: "its input is bad",
@@ -38,27 +39,26 @@ def farspan(role: str, *words: str) -> None:
 
 
 def night_of(dag_run) -> str:
-    """The same for every try. A run that is started by hand may have no logical date."""
-    return (dag_run.logical_date or dag_run.run_after).astimezone(UTC).date().isoformat()
+    """The last full day in UTC, for every try. A run that is started by hand may have no date."""
+    due = (dag_run.logical_date or dag_run.run_after).astimezone(UTC)
+    return (due.date() - timedelta(days=1)).isoformat()
 
 
-@task(retries=60)
+@task(retries=1)
 def load_and_seal(dag_run=None) -> None:
-    """The seal commits with the load, so no job sees half a night. Retries await a late export."""
-    farspan("loader", "nightly", DATASET, EXPORTS, night_of(dag_run))
+    """The seal commits with the load, so no job sees half a night."""
+    farspan("loader", "nightly", DATASET, EXPORTS, night_of(dag_run), DEADLINE)
 
 
-@task
+@task(retries=1, execution_timeout=timedelta(hours=13))  # a job without late sites may follow
 def job(dag_run=None) -> None:
-    """It waits for every site's seal. By its id, a retry or another site finds the same job."""
-    night = night_of(dag_run)
-    options = f"--id={MODEL}-{night}", "--renew", f"--seal={night}", "--deadline=6h", "--wait"
-    farspan("submitter", "job", "submit", MODEL, *options)
+    """A retry, or another site's run, finds the same job."""
+    farspan("submitter", "job", "night", MODEL, night_of(dag_run), DEADLINE)
 
 
-@task
+@task(trigger_rule="all_done")
 def scores() -> None:
-    """Of the current rows, since an erasure may already have taken the version's own."""
+    """Of the current rows, and even if the job has failed, so that erased users leave them."""
     farspan("scorer", "score", MODEL, f"--out={SCORES}", "--top=10", "--current")
 
 
@@ -66,6 +66,11 @@ def scores() -> None:
 def backup() -> None:
     """The night's rows need it even if the job has failed."""
     farspan("admin", "site", "backup", BACKUPS, "--keep-days=7")
+
+
+@task
+def has_a_version() -> None:
+    """Airflow judges a run by its last tasks. This one fails with the load or the job."""
 
 
 @dag(
@@ -76,12 +81,11 @@ def backup() -> None:
     default_args={
         "retries": 6,
         "retry_delay": timedelta(minutes=1),
-        "execution_timeout": timedelta(hours=7),  # longer than the job's deadline
+        "execution_timeout": timedelta(hours=7),  # longer than the deadline
     },
 )
 def farspan_nightly() -> None:
-    # Airflow judges a run by its last tasks. So `scores` is one, or a backup would hide a failure.
-    load_and_seal() >> job() >> [scores(), backup()]
+    load_and_seal() >> job() >> [scores(), backup(), has_a_version()]
 
 
 farspan_nightly()

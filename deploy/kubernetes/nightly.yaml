@@ -6,11 +6,11 @@ spec:
   schedule: "0 2 * * *"
   timeZone: Etc/UTC
   concurrencyPolicy: Forbid
-  startingDeadlineSeconds: 21600 # with the deadline below, every try falls on the same date
+  startingDeadlineSeconds: 10800 # with the deadline below, every try falls on the same date
   jobTemplate:
     spec:
-      activeDeadlineSeconds: 43200
-      backoffLimit: 15 # about an hour of pauses, for an export that is late
+      activeDeadlineSeconds: 66600 # 6 hours each for the export, late sites and a job without them
+      backoffLimit: 15
       podFailurePolicy:
         rules:
           - action: Ignore # an evicted pod starts again
@@ -40,7 +40,9 @@ spec:
               env:
                 - { name: FARSPAN_PROFILE, value: /etc/farspan/profile.toml }
               command: [tini, --, sh, -c]
-              args: ['exec farspan nightly clicks /exports/clicks "$(date -u +%F)" tastes']
+              args:
+                - exec farspan nightly clicks /exports/clicks "$(date -u -d yesterday +%F)" tastes
+                  --deadline 6h
               resources:
                 limits: { cpu: "4", memory: 8Gi }
               volumeMounts:

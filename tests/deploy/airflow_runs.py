@@ -9,6 +9,7 @@ import os
 import sqlite3
 import subprocess
 import sys
+from datetime import date, timedelta
 from pathlib import Path
 
 from farspan.sim.federation import Federation
@@ -45,7 +46,8 @@ def main(airflow, folder, federation):
         write_night(folder / "us", night, users_at_us)
         us("nightly", "clicks", folder / "us", night)
         with open(folder / f"{night}.log", "w") as log:
-            command = [airflow, "dags", "test", "farspan_nightly", night]
+            next_day = str(date.fromisoformat(night) + timedelta(1))
+            command = [airflow, "dags", "test", "farspan_nightly", next_day]
             return subprocess.Popen(command, env=variables, stdout=log, stderr=log)
 
     def outcome():
@@ -63,16 +65,16 @@ def main(airflow, folder, federation):
 
     federation.kill("eu")
     waiting = start("2027-01-03")
-    until(lambda: ("up_for_retry", 1) in outcome()[1], patience_s=900)
+    until(lambda: "trying again" in (folder / "2027-01-03.log").read_text(), patience_s=900)
     federation.start("eu")
-    expect("a site that is down:", waiting, "success", [("success", 2), DONE, DONE, DONE])
+    expect("a site that is down:", waiting, "success", [DONE] * 4)
 
     held_back = start("2027-01-04", users_at_us="new")
-    expect("a version that is held back:", held_back, "failed", [DONE, FAILED, SPARED, DONE])
+    expect("a version that is held back:", held_back, "failed", [DONE, FAILED, DONE, DONE])
 
     (broken := folder / "exports/2027-01-05").mkdir()
     (broken / "more.csv").write_text("user,item,count\nann,item-1,many\n")
-    expect("a broken export:", start(broken.name), "failed", [FAILED, SPARED, SPARED, DONE])
+    expect("a broken export:", start(broken.name), "failed", [FAILED, SPARED, DONE, DONE])
 
 
 if __name__ == "__main__":

@@ -28,6 +28,7 @@ from farspan.config import FederationConfig, read_file
 from tests.deploy import manifests
 from tests.deploy.exports import ITEMS, USERS, write_night
 from tests.deploy.manifests import KUSTOMIZATION, NODE_NAMES, NODES
+from tests.scenarios.cron import write_date
 from tests.support.waiting import until
 
 GENERATED = {
@@ -55,8 +56,7 @@ class Site:
         self.issue("us", "admin", "us.toml")
         self.issue("eu", "admin", "admin.toml")
         self.client = Client(folder / "admin.toml")
-        (date := folder / "date").write_text(f'#!/bin/sh\nexec /bin/date -d {FIRST_NIGHT} "$@"')
-        date.chmod(0o755)
+        write_date(folder, f"{FIRST_NIGHT} 02:00Z tomorrow")
 
     def _write_config(self):
         path = manifests.KUBERNETES / "farspan.toml"
@@ -237,7 +237,7 @@ def test_airflow_s_tasks_make_the_next_night_and_a_repeat_makes_no_other_version
     for role in ("loader", "submitter", "scorer"):
         site.issue("eu", role, f"{role}.toml")
     site.export("2027-01-02")
-    due = datetime.datetime.fromisoformat("2027-01-01T21:00-05:00")
+    due = datetime.datetime.fromisoformat("2027-01-02T21:00-05:00")
     for run in SimpleNamespace(logical_date=due), SimpleNamespace(logical_date=None, run_after=due):
         dag.load_and_seal(run)
         dag.job(run)

@@ -19,7 +19,7 @@ from farspan.jobs.site import SiteServices
 from farspan.jobs.state import Job
 from farspan.transport.api import Method
 
-LEAST_S = 3600.0  # for a job that goes on, however short the wait for late sites was
+LEAST_S = 3600.0  # for a job that follows a deadline, however short the wait for late sites was
 LONGEST_NAME = 60  # of a job, so that a series of them has room for its numbers
 
 
@@ -61,7 +61,9 @@ class Nights:
             return found
         if night.overdue and lacking.without:
             self._check_enough(lacking)
-            request = replace(lacking, deadline_s=max(request.deadline_s, LEAST_S))
+            request = lacking
+        if request.without or night.awaited:
+            request = replace(request, deadline_s=max(request.deadline_s, LEAST_S))
         asked = replace(asked, night=replace(night, request=request))
         if (home := absence.home_of(site, request)) == site.name:
             return await self._decide(home, asked)

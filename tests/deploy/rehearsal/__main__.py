@@ -143,7 +143,7 @@ class Rehearsal:
         spec = {"accessModes": ["ReadWriteOnce"], "resources": {"requests": {"storage": "5Gi"}}}
         cluster.create("PersistentVolumeClaim", "exports", spec=spec | {"storageClassName": ""})
         assert self.run_job("nightly", "without-exports") == [2]
-        night = f"{datetime.datetime.now(datetime.UTC):%F}"
+        night = f"{datetime.datetime.now(datetime.UTC) - datetime.timedelta(1):%F}"
         write_night(self.folder / "disks/exports/clicks", night, "eu")
         write_night(self.folder / "us", night, "us")
         farspan(f"nightly clicks us {night} --profile us.toml")
