@@ -352,6 +352,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 ## Jobs
 
 - [A night without a site](absent-sites.md)
+- [Who decides a night](who-decides-a-night.md)
 - [Loads and commands while another site is down](a-site-is-down.md)
 - [Committing a job across sites](job-commit.md)
 - [Messages are the only checkpoint](replay-engine.md)
@@ -363,6 +364,28 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 
 <details><summary>Bugs</summary>
 
+- [A rerun replaced a whole night by one without a site](bug-rerun-replaced-a-whole-night.md)
+- [A partial night followed the whole one when an export was just late](bug-late-export-lost-its-night.md)
+- [Two cron lines with different deadlines made two versions a night](bug-two-deadlines-two-versions.md)
+- [`nightly` gave up after four minutes, with hours to go](bug-nightly-gave-up-early.md)
+- [A model with a long name could have no nights](bug-long-model-names.md)
+- [The documented nights began at different hours, and named an unfinished day](bug-cron-line-and-time-zones.md)
+- [A rollback by one version took every site back by four](bug-rollback-while-catching-up.md)
+- [A link that returned for seconds left readers without a version](bug-second-cut-left-no-version.md)
+- [A site that returned as the home built on its old version](bug-returning-home-s-old-parent.md)
+- [A model that was created again had a job refused for each missed number](bug-numbers-of-a-deleted-model.md)
+- [A dataset that both sides of a cut declared stopped all jobs](bug-dataset-declared-on-both-sides.md)
+- [A refused job was published after a voter was wiped](bug-refused-job-was-published.md)
+- [A returning home had every site refuse the job that waited for it](bug-old-home-refused-a-shared-id.md)
+- [`job plan --without HOME` moved the home](bug-plan-moved-the-home.md)
+- [A job stalled on a copy from the site that it left out](bug-copy-from-a-left-out-site.md)
+- [Jobs without a site waited for a parent that only it had](bug-parent-only-at-the-absent-site.md)
+- [No job could run if the next home lacked the model](bug-new-home-lacked-the-model.md)
+- [A restarted site ignored a deletion while another was away](bug-deletion-ignored-during-an-outage.md)
+- [After 256 refused jobs, an outage stopped all jobs](bug-outage-stopped-all-jobs.md)
+- [Jobs that waited for a dead site kept the one without it queued](bug-waiting-jobs-blocked-the-partial-one.md)
+- [`--max-row-change` was blind to a site that returned](bug-row-limit-and-a-returning-site.md)
+- [The total epsilon fell when a site was left out](bug-total-epsilon-fell.md)
 - [A version had an item without one site's entries, or without its name](bug-items-added-during-a-job.md)
 - [Jobs that never ended, or ended otherwise at one site](bug-jobs-that-never-ended.md)
 - [A night exited 0, and a later job then brought older rows back](bug-later-job-with-older-rows.md)

@@ -154,6 +154,8 @@ So a model that is close to its `--max-privacy-cost` may be refused during an ou
 
 ## Nights
 
+[The home has since taken over](who-decides-a-night.md) what the client decides here.
+
 `nightly` first runs the job of all sites, and only then one without the late ones. One job that drops
 sites at its deadline would save a version number. But its sites, masks and votes would change while it
 ran, and its definition could no longer be written once.
@@ -201,6 +203,7 @@ A job that the home was committing stays `committing` until the home returns or 
 jobs do not wait for it. The protocol assumes that every
 [restore from snapshots](../docs/backup.md#moving-and-snapshotting-data-folders) is declared.
 
-At a site that returns, "latest" is `NotReady` until it has copied that version. A restored site
+At a site that returns, "latest" is `NotReady` until it has copied that version, or has failed to. It
+may know only the last of a model's jobs that were refused while it was away. A restored site
 cannot resume while another is away, so jobs must then do without both. Every command that shows a
 version names its absent sites.

@@ -66,6 +66,21 @@ def test_a_parent_of_an_earlier_release_is_compared_by_its_total():
     assert reason == "the number of rows changed by -20.0%, past the limit of 10%"
 
 
+def test_a_site_that_returns_is_held_to_its_last_number_of_rows():
+    def counted(number, absent, **site_rows):
+        manifest = version(number, number - 1, max_row_change=0.05)
+        fields = {"site_rows": site_rows, "overlap": np.eye(2, dtype="<f4").tobytes()}
+        return replace(manifest, absent_sites=absent, solution=replace(manifest.solution, **fields))
+
+    last = counted(2, [], a=100, b=100, c=100)
+    last = gate.measured(counted(3, ["c"], a=100, b=100), last)
+    last = gate.measured(counted(4, ["c"], a=100, b=100), last)
+    assert last.absent_rows == {"c": 100}
+    back = gate.measured(counted(5, [], a=100, b=100, c=10), last)
+    assert "site c's number of rows changed by -90.0%" in gate.past_limits(back)[0]
+    assert not back.absent_rows
+
+
 def test_a_version_past_a_limit_waits_for_every_site_s_promotion():
     state = state_with(version(1), version(2, 1, 0.3, max_drift=0.2), version(3, 2))
     assert state.models["m"].latest == 1
