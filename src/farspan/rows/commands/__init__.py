@@ -25,6 +25,7 @@ from farspan.rows.commands.datasets import (
     Offer,
     Recut,
     SetApart,
+    SetHolders,
     Transfer,
     Unlearn,
     Yield,
@@ -81,6 +82,7 @@ Command = (
     | Transfer
     | Await
     | NoteHolders
+    | SetHolders
     | Offer
     | Resent
     | DropCorrected
