@@ -45,7 +45,8 @@ Settled changes used to be told as whole notes. They are now three or four numbe
 - The repeat of a full load passed for a new export once its note was settled, and so covered what replaced machines had taken before it. A settled full load is now also known by its lines.
 - Stamps do not order two pasts. After a leap both count up from the same time in small steps, and can meet. So a change is known by its stamp together with its id and lines.
 
-It also found an older bug. If a later backup had been made under a leader whose clock was ahead, the first backup after the resumption took it for a forgotten one, and opened another loss. A restore now records the later backups that it has read.
+It also found two older bugs. The lists of erasures from witnesses and backups were merged by their stamps, so after a wrong clock a readmission could follow an erasure that it had preceded. A note now keeps the place that the longest list gives it.
+And if a later backup had been made under a leader whose clock was ahead, the first backup after the resumption took it for a forgotten one, and opened another loss. A restore now records the later backups that it has read.
 
 ## Cost
 

@@ -241,15 +241,15 @@ class Replays:
             self._quarantined[dataset, key] = not lift
 
     def _send(self, name: str, send: Send, options: dict, at: Client | None = None) -> bool:
-        """The twin gets what the site has taken."""
+        """The site gets what the twin has taken."""
         try:
-            insist(name, partial(send, at or self._site, **options))
+            insist(name, partial(send, self._twin, **options))
         except (BadInput, Conflict) as error:
             self.tally["refused changes"] += 1
             print(f"  {name} is refused: {str(error)[:100]}", flush=True)
             return False
         print(f"  {name or 'quarantine'} {options}", flush=True)
-        insist(name, partial(send, self._twin, **options))
+        insist(name, partial(send, at or self._site, **options))
         self._files[name] = send
         self.tally["changes"] += 1
         return True

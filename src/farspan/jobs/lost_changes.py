@@ -41,12 +41,16 @@ async def _owed(site: SiteServices, notes: list[Change]) -> Owed:
     notes = [*notes, *changes.deletions_of(site.rows.store.state)]
     lost = changes.not_held(ledgers.values(), [e for e in notes if not e.is_among(settled)])
     placed = _placed(lost, keys, {changes.hash_of_name(name): name for name in ledgers})
-    open_us = {loss.found_us for loss in site.state.history.losses if not loss.settlement}
+    history = site.state.history
+    open_us = {loss.found_us for loss in history.losses if not loss.settlement}
+    wipes_us = (loss.found_us for loss in history.losses if loss.went_back and not loss.since_us)
+    restored_us = max([history.restored_us, *wipes_us])
     unplaced, dues = placed.pop("", []), {}
     restamped: dict[str, dict[Note, Note]] = {}
     for name, own in sorted(placed.items()):
         erasures = list(restamped.setdefault(name, _restamped(site, name, own)).values())
-        recovering = Recovering(site.back_since_us(), today, settled, erasures, open_us)
+        past = settled, erasures, open_us, restored_us
+        recovering = Recovering(site.back_since_us(), today, *past)
         dues[name] = await site.host.io(stand_ins.missing, ledgers[name], own, recovering)
     return Owed({name: each for name, each in dues.items() if each}, unplaced, restamped)
 

@@ -10,7 +10,7 @@ from itertools import chain
 from msgspec import Struct, field
 
 from farspan.jobs.changes import NOTED, Change
-from farspan.jobs.erasure_order import Lost, Note, woven
+from farspan.jobs.erasure_order import Lost, Note, interleaved, woven
 from farspan.jobs.history import Told
 from farspan.rows.api import Dataset, Quarantine
 from farspan.transport.api import Method
@@ -98,7 +98,10 @@ class Recovery(Struct):
         kept = {dataset: self.owed.pop(dataset) for dataset in dormant if dataset in self.owed}
         for dataset, sources in self.owed.items():
             name, lists = name_of(dataset), [lost.notes for lost in sources.values()]
-            if files:
+            if files and ids:
+                in_order = interleaved([self.past.get(name, []), *lists])
+                self.past[name] = list(dict.fromkeys(in_order))
+            elif files:
                 notes = heapq.merge(self.past.get(name, ()), *lists, key=lambda note: note.time_us)
                 self.past[name] = list(dict.fromkeys(notes))
             else:

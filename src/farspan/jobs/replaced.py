@@ -11,7 +11,7 @@ from farspan.jobs.history import History
 HEARD_ANYWAY = frozenset(
     f"jobs.{name}"
     for names in (
-        ("history", "standing", "brief"),  # by which a site gets its epoch confirmed
+        ("history", "standing", "brief", "brief_me"),  # by which a site gets its epoch confirmed
         ("notes", "stray_notes"),  # of what replaced machines have acknowledged
         ("choices",),  # its handler only answers them
         ("inventory", "dataset_piece", "finished", "exposure", "manifest", "block"),

@@ -30,6 +30,7 @@ class Recovering(NamedTuple):
     settled: Collection[int] = ()  # the `ids` of the changes that earlier losses have settled
     erasures: Sequence[Note] = ()  # that the dataset owes, with its readmissions
     open_us: Collection[int] = ()  # when each of its unsettled losses was found
+    restored_us: int = 0  # when it was last restored or wiped
 
 
 class Due(NamedTuple):
@@ -250,7 +251,9 @@ class _Judge:
             dated = (lost.date_us or lost.time_us) < (own.date_us or own.time_us) < FOREVER_US
             return own.time_us > (lost.arrived_us or self._site.back_us) or dated
 
-        return any(self._is_new(own, lost) and follows(own) for own in exports)
+        since_us = self._site.restored_us or FOREVER_US  # their stamps may be far ahead
+        new = (own for own in exports if self._is_new(own, lost) or own.time_us > since_us)
+        return any(map(follows, new))
 
 
 def _dropped_us(made: Iterable[Change]) -> dict[date | None, int]:

@@ -206,6 +206,12 @@ class Jobs(Struct):
             if job.outcome is None and home in (None, job.definition.home)
         ]
 
+    def has_ended_a_later(self, job: Job) -> bool:
+        """Whether a later job of the same model has an outcome."""
+        jobs, model = (*self.open.values(), *self.closed.values()), job.definition.model_name
+        later = (other for other in reversed(jobs) if other.cutoff_us > job.cutoff_us)
+        return any(other.outcome and other.definition.model_name == model for other in later)
+
     def highest_number(self, model: str) -> int:
         """The highest that this site has seen a job of the model have."""
         definitions = [job.definition for job in (self.open | self.closed).values()]
@@ -227,9 +233,14 @@ class Jobs(Struct):
                 "wiped, be restored or resume first. See `farspan status`"
             )
 
-    def may_start(self, home: str) -> bool:
-        """Whether a home may give one more job a plan."""
-        return sum(job.plan is not None for job in self.undecided(home)) < MAX_RUNNING
+    def ahead(self, home: str, without: tuple[str, ...]) -> list[Job]:
+        """A home's undecided jobs, but for those that may be waiting for one of these sites."""
+        jobs = self.undecided(home)
+        return [job for job in jobs if set(without) <= set(job.definition.request.without)]
+
+    def may_start(self, home: str, without: tuple[str, ...] = ()) -> bool:
+        """Whether a home may give a plan to one more job without these sites."""
+        return sum(job.plan is not None for job in self.ahead(home, without)) < MAX_RUNNING
 
     def submitted(self, submission: Submission) -> Job | None:
         """The job that an earlier try of this submission made."""
