@@ -480,6 +480,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A sound restore could not resume, or froze the nodes](bug-a-sound-restore-could-not-resume.md)
 - [A node that was upgraded late kept other tables](bug-a-late-node-diverged.md)
 - [Replaced machines and restored owners forked the catalogue](bug-old-machines-were-heard.md)
+- [A snapshot from before a wipe undid commands on the privacy ledger](bug-a-snapshot-undid-ledger-commands.md)
+- [A restore in place turned the tap back on](bug-a-snapshot-turned-the-tap-on.md)
 - [A recovery split a site that others could reach](bug-a-recovery-split-a-site.md)
 - [An erasure was "done" while a second disk had the rows](bug-a-second-disk-kept-erased-rows.md)
 - [Adding a site deleted or replaced every site's datasets and models](bug-a-site-s-past.md)

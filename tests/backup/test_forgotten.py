@@ -10,6 +10,7 @@ from farspan.jobs import repair
 from farspan.jobs.catch_up import CatchingUp
 from farspan.jobs.commands import Ask, CheckMark, Fetched
 from farspan.jobs.erasure_memory import ErasureMemory
+from farspan.jobs.restores import Restores
 from farspan.jobs.site import SiteServices
 from farspan.jobs.statements import Statements
 from tests.backup.staged import backups, resume, wipe
@@ -125,6 +126,19 @@ async def test_an_older_backup_gets_the_later_audit_lines_and_leaves_the_tap_off
     await backups(stage, "b").restore(store, backup=older.name)
     assert await lines() >= before > 0
     assert not stage.services("b").border._table.state.tap
+
+
+@pytest.mark.parametrize("noticed", [False, True])
+@on_stage()
+async def test_a_restore_in_place_turns_the_tap_off(stage, noticed, monkeypatch):
+    if not noticed:
+        monkeypatch.setattr(Restores, "_at_start", lambda _self: "own")
+    await asyncio.to_thread(AuditClient(stage.cluster["b"].connect()).tap, True)
+    await stage.back_up("b")
+    await stage.lose("b")
+    if not noticed:
+        await backups(stage, "b").restore_in_place()
+    await eventually(lambda: not stage.services("b").border._table.state.tap)
 
 
 @on_stage()

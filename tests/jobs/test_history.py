@@ -4,9 +4,10 @@ import copy
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from farspan.jobs.history import History
-from farspan.versions.api import Settlement
+from farspan.versions.api import Loss, Settlement
 
 PEERS = ("b", "c")
 
@@ -50,3 +51,13 @@ def test_a_loss_is_found_exactly_when_another_site_has_heard_of_the_lost_part(se
             assert not any(tell(peer) for peer in PEERS)
             assert all(each.heard_from("a").losses == site.losses for each in peers.values())
             backups = [(History(), set()), (copy.deepcopy(site), set(logged))]
+
+
+def test_a_later_history_that_has_resumed_speaks_for_the_site_s_ledger():
+    history = History()
+    history.offer("a", 10)
+    wipe = Loss(site="b", witness="a", since_us=0, found_us=35)
+    history.losses = wipe, Loss(site="b", witness="b", since_us=20, found_us=50)
+    assert history.disowns(began_us=30)
+    history.losses = replace(wipe, settlement=Settlement("lost", "ada")), history.losses[1]
+    assert not history.disowns(began_us=30) and history.disowns(began_us=40)

@@ -140,6 +140,10 @@ class Border:
             ) from None
         return cast(Answer, decode(answer, method.answer_type))
 
+    async def turn_tap_off(self) -> None:
+        """After a restore, since its admin may have done so since."""
+        await self._tap.turn(False)
+
     def begin(self, job: str, submitted_us: int) -> None:
         """Say which job of this id is meant, so that it has an account of its own."""
         self._leading().begin(job, submitted_us)

@@ -85,6 +85,9 @@ class History(Struct):
         """Whether a history that began then may be this site's, before it knew of its wipe."""
         if not (began_us and (loss := self.open_loss())):
             return False
+        wipes = (x for x in self.losses if x.went_back and not x.since_us)
+        if any(x.settlement and x.found_us >= began_us for x in wipes):
+            return False  # that history has resumed since, so it is the site's real past
         wiped = not loss.since_us and loss.witness != loss.site
         return began_us > self.began_us or (wiped and began_us == self.began_us)
 

@@ -85,6 +85,7 @@ async def declare_in_place(site: SiteServices) -> None:
             f"site {site.name} has settled a loss since its nodes started; if their folders were "
             "put back after that, restart them all first"
         )
+    await site.border.turn_tap_off()
 
 
 def adopt(data_dir: Path) -> None:
@@ -187,6 +188,7 @@ class Restores:
                 raise Unavailable("no other node can say whether it was restored too")
             if origins.count("copy") > origins.count("own"):
                 await site.propose(Restored(site.name, site.peers, self._backup_us, True))
+                await site.border.turn_tap_off()
             await host.log.sync()  # another node may have said so
         self._judged_s = min(self._judged_s, monotonic())
         site.changed.fire()
