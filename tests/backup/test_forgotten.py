@@ -130,7 +130,7 @@ async def test_an_older_backup_gets_the_later_audit_lines_and_leaves_the_tap_off
 
 @pytest.mark.parametrize("noticed", [False, True])
 @on_stage()
-async def test_a_restore_in_place_turns_the_tap_off(stage, noticed, monkeypatch):
+async def test_a_restore_in_place_turns_the_tap_off(stage, store, noticed, monkeypatch):
     if not noticed:
         monkeypatch.setattr(Restores, "_at_start", lambda _self: "own")
     await asyncio.to_thread(AuditClient(stage.cluster["b"].connect()).tap, True)
