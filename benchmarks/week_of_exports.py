@@ -3,9 +3,10 @@
     python benchmarks/week_of_exports.py FILE.npz [-k 16]
 
 Each entry of the scipy matrix gets a day, and its rows are split into six uneven sites. The week
-runs twice: as daily lines in a window, and as full exports without one. One export is late, one
-lacks a part, and one is sent twice. Every version is checked against exact PCA of the rows that it
-should have.
+runs twice: as daily lines in a window, after a history by `--day-column`, and as full exports
+without one, from which some users leave each night. Every export has a manifest. One is late, one
+lacks a twentieth of its parts, and one is written twice. Every version is checked against exact PCA
+of the rows that it should have.
 """
 
 import argparse
@@ -14,6 +15,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -29,7 +31,8 @@ from farspan.errors import EXIT_RETRY
 from farspan.report.accuracy import check
 from farspan.sim.federation import Federation
 
-DAYS, PARTS, REFUSED = 7, 4, 2
+HISTORY_DAYS, DAYS, PARTS, REFUSED = 5, 7, 20, 2
+LEAVING = 100  # one user in this many leaves the full exports each night
 LATE, PARTIAL, TWICE = (2, 1), (4, 2), (5, 3)  # the night and the site of each mishap
 
 
@@ -38,7 +41,7 @@ class Week:
         self.federation, self.matrices, self.full = federation, matrices, full
         self.name = "profiles" if full else "clicks"  # of the dataset and the model
         rng = np.random.default_rng(0)
-        self.days = [rng.integers(DAYS, size=each.nnz) for each in matrices]
+        self.days = [rng.integers(-HISTORY_DAYS, DAYS, size=each.nnz) for each in matrices]
         self.loaded = [set() for _ in matrices]  # the days that each site should have
         self.first_day = datetime.now(UTC).date() - timedelta(DAYS - 1)
 
@@ -63,36 +66,55 @@ class Week:
         model = "--dataset", self.name, "-k", k, "--values", "log1p"
         self.farspan(0, "model", "create", self.name, *model)
 
+    def load_history(self, site):
+        (path := self.folder(-1, site).with_name("history.parquet")).parent.mkdir(parents=True)
+        self.loaded[site] = set(range(-HISTORY_DAYS, 0))
+        pq.write_table(self.lines(site, self.loaded[site]), path)
+        self.farspan(site, "ingest", self.name, path, "--day-column", "at", "--id", "history")
+
     def folder(self, night, site):
         day = self.first_day + timedelta(night)
         return self.federation.folder / "exports" / self.name / str(site) / str(day)
 
     def days_in(self, night):
-        return set(range(night + 1)) if self.full else {night}
+        return set(range(-HISTORY_DAYS, night + 1)) if self.full else {night}
 
-    def export(self, night, site):
-        """Daily lines come with Parquet's list of files. Full exports have only `_SUCCESS`."""
-        (folder := self.folder(night, site)).mkdir(parents=True, exist_ok=True)
-        entries, footers = self.entries(site, self.days_in(night)), []
-        for part in range(PARTS):
-            own, name = entries.row % PARTS == part, f"part-{part:05}.parquet"
-            users = [f"user-{site}-{row}" for row in entries.row[own]]
-            items = [f"place-{column}" for column in entries.col[own]]
-            lines = pa.table({"user": users, "item": items, "count": entries.data[own]})
-            pq.write_table(lines, folder / name, metadata_collector=footers)
+    def export(self, night, site, of_night=None, clears=True):
+        """With Spark's names, which differ in each write, and with Parquet's list of files."""
+        if (folder := self.folder(night, site)).exists() and clears:
+            shutil.rmtree(folder)
+        folder.mkdir(parents=True, exist_ok=True)
+        lines = self.lines(site, self.days_in(night if of_night is None else of_night))
+        write, footers = uuid.uuid4(), []
+        for part, own in enumerate(np.array_split(np.arange(len(lines)), PARTS)):
+            name = f"part-{part:05}-{write}-c000.snappy.parquet"
+            pq.write_table(lines.take(own), folder / name, metadata_collector=footers)
             footers[-1].set_file_path(name)
-        if not self.full:
-            pq.write_metadata(lines.schema, folder / "_metadata", metadata_collector=footers)
+        pq.write_metadata(lines.schema, folder / "_metadata", metadata_collector=footers)
         (folder / "_SUCCESS").touch()
 
+    def lines(self, site, days):
+        entries = self.entries(site, days)
+        users = [f"user-{site}-{row}" for row in entries.row]
+        items = [f"place-{column}" for column in entries.col]
+        lines = {"user": users, "item": items, "count": entries.data}
+        if not self.full:
+            lines["at"] = np.datetime64(self.first_day) + self.days[site][self.chosen(site, days)]
+        return pa.table(lines)
+
+    def chosen(self, site, days):
+        has_left = self.matrices[site].row % LEAVING < max(days) * self.full
+        return np.isin(self.days[site], list(days)) & ~has_left
+
     def entries(self, site, days):
-        whole, own = self.matrices[site], np.isin(self.days[site], list(days))
+        whole, own = self.matrices[site], self.chosen(site, days)
         places = whole.row[own], whole.col[own]
         return scipy.sparse.coo_array((whole.data[own], places), whole.shape)
 
     def cron(self, night, site, *options, code=0):
         folder, model = self.folder(night, site), [self.name] * (site == 0)
-        words = self.name, folder.parent, folder.name, *model, *["--full"] * self.full, *options
+        form = ["--full"] if self.full else ["--day-column", "at"]
+        words = self.name, folder.parent, folder.name, *model, *form, *options
         self.farspan(site, "nightly", *words, code=code)
         if not code and folder.exists():
             self.loaded[site] |= self.days_in(night)
@@ -101,21 +123,26 @@ class Week:
         folder = self.folder(night, site)
         if (night, site) == LATE:
             self.cron(night, site, code=EXIT_RETRY)
+            (folder / "_temporary").mkdir(parents=True)
+            self.cron(night, site, code=EXIT_RETRY)
             self.check_unsealed(night, site)
+            shutil.rmtree(folder)
             self.cron(night, site, "--allow-empty")
             return
-        if (night, site) == TWICE and not self.full:  # yesterday's, under today's name
-            shutil.copytree(self.folder(night - 1, site), folder)
+        if night in (0, TWICE[0]) and site == TWICE[1] and not self.full:
+            self.export(night, site, night - 1)  # what the history or the last night had
             self.cron(night, site, code=REFUSED)
             self.check_unsealed(night, site)
         self.export(night, site)
         if (night, site) == PARTIAL:
-            (folder / "part-00001.parquet").unlink()
-            self.cron(night, site, code=REFUSED)
+            max(folder.glob("part-*")).unlink()
+            self.cron(night, site, code=EXIT_RETRY)
             self.check_unsealed(night, site)
             self.export(night, site)
         self.cron(night, site)
         if (night, site) == TWICE:
+            self.export(night, site, clears=False)
+            self.cron(night, site, code=REFUSED)
             self.export(night, site)
             self.cron(night, site)
         if (night - 1, site) == LATE:  # a later full export already has its lines
@@ -159,6 +186,8 @@ def main():
     ):
         for full in False, True:
             (week := Week(federation, matrices, full)).declare(options.k)
+            for site in () if full else range(len(matrices)):
+                week.load_history(site)
             right += map(week.night, range(DAYS))
     print(f"{sum(right)} of {len(right)} versions are right")
     sys.exit(not all(right))

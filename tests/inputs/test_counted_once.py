@@ -41,7 +41,7 @@ def test_the_first_night_after_a_history_does_not_double_its_last_day(site):
     site.check(LINES)
 
 
-@pytest.mark.parametrize(("first", "second"), product(OPS, OPS))
+@pytest.mark.parametrize(("first", "second"), list(product(OPS, OPS)))
 def test_two_days_take_the_same_lines_only_on_the_caller_s_word(site, first, second):
     site.declare(TODAY)
     site.load(LINES, op=first, load_id="first", day=YESTERDAY)

@@ -6,7 +6,7 @@ from datetime import timedelta
 import pytest
 
 from farspan.client.loading import Run, save_nothing
-from farspan.errors import EXIT_RETRY, BadInput
+from farspan.errors import EXIT_RETRY, BadInput, Unfinished
 from tests.inputs.site import LINES, TODAY, YESTERDAY, with_and_without_days
 from tests.inputs.support import read
 
@@ -39,6 +39,20 @@ def test_only_what_waiting_may_mend_asks_for_a_retry(tmp_path, files, options, c
     with pytest.raises(BadInput) as refusal:
         read(tmp_path, **options)
     assert refusal.value.exit_code == code
+
+
+@pytest.mark.parametrize(
+    ("name", "start"),
+    [("a.csv", b""), ("a.parquet", b"PAR1" + bytes(99)), ("a.csv", TEXT.encode() + b"bo,")],
+)
+def test_a_file_that_is_written_in_place_is_damaged_only_once_it_is_closed(tmp_path, name, start):
+    with (tmp_path / name).open("wb", buffering=0) as writer:
+        writer.write(start)
+        with pytest.raises(Unfinished, match="may still be writing"):
+            read(tmp_path)
+    with pytest.raises(BadInput) as refusal:
+        read(tmp_path)
+    assert refusal.value.exit_code == 2
 
 
 @with_and_without_days

@@ -163,11 +163,11 @@ def _read(
     steps.show("reading", 0.0)
     try:
         sources = [open_sources(file, reading) for file in files]
+        for line in readings([source for site in sources for source in site]):
+            note(line)
+        inputs = read_inputs(sources, k, columns, reading.index_base)
     except Unfinished as error:  # no scheduler runs this again
         raise BadInput(str(error)) from None
-    for line in readings([source for site in sources for source in site]):
-        note(line)
-    inputs = read_inputs(sources, k, columns, reading.index_base)
     steps.show("reading", 1.0, inputs.columns.describe())
     return inputs
 

@@ -1,9 +1,12 @@
 """A file or folder, on a local disk or in an object store."""
 
+import fcntl
 import io
 import os
 import re
+import signal
 from collections.abc import Collection, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from pathlib import Path, PurePosixPath
 from typing import Any, NamedTuple
@@ -127,6 +130,18 @@ class File:
         with self.open() as raw:
             said = raw.metadata()
             return State(raw.size(), [said.get(key) for key in VERSION_KEYS])
+
+    def may_have_writer(self) -> bool:
+        """Linux grants no read lease on a file that is open for writing. Nor may NFS on any."""
+        if not self.is_local:
+            return False
+        with suppress(OSError), open(self.path, "rb") as raw:
+            fcntl.fcntl(raw, fcntl.F_SETSIG, signal.SIGURG)  # which, unlike SIGIO, ends no process
+            try:
+                fcntl.fcntl(raw, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+            except BlockingIOError:
+                return True
+        return False
 
     def is_hollow(self) -> bool:
         """Whether it is compressed, and then has no bytes."""

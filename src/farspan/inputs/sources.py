@@ -255,7 +255,8 @@ def _open_file(file: File, options: ReadOptions) -> Source:
         )
         is_whole = kind in TEXTS and not file.compression and is_proven_whole(file)
     if not size_bytes:
-        return _open_empty(file, kind, is_whole or state.size_bytes > 0)
+        with _unless_written(file, state):
+            return _open_empty(file, kind, is_whole or state.size_bytes > 0)
     if not kind:
         raise BadInput(
             f"the name {file} does not show its format; give --format as one of "
@@ -263,19 +264,16 @@ def _open_file(file: File, options: ReadOptions) -> Source:
         )
     if kind == "mtx":  # it counts its own lines
         file = replace(file, doubts=set())
-    try:
-        source = _opened(file.name, kind, partial(FORMATS[kind][0], file, options))
-    except BadInput:
-        _check_unchanged(file, state)
-        _check_not_packed(file, kind)
-        raise
+    with _unless_written(file, state):
+        try:
+            source = _opened(file.name, kind, partial(FORMATS[kind][0], file, options))
+        except BadInput:
+            _check_not_packed(file, kind)
+            raise
 
     def read() -> Iterator[Entries]:
-        try:
+        with _unless_written(file, state):
             yield from source.read()
-        except BadInput:
-            _check_unchanged(file, state)
-            raise
         _check_unchanged(file, state)
 
     small = (TINY_BYTES if file.is_local else 0) < size_bytes <= SMALL_BYTES
@@ -312,6 +310,18 @@ def _check_not_packed(file: File, kind: Format) -> None:
                 f"{file} is compressed with {tool}, so it cannot be read as {kind}; "
                 f"{renaming}unpack it"
             ) from None
+
+
+@contextmanager
+def _unless_written(file: File, state: State) -> Iterator[None]:
+    """A fault in a file that its writer has yet to finish asks for a retry."""
+    try:
+        yield
+    except BadInput as error:
+        _check_unchanged(file, state)
+        if file.may_have_writer():
+            raise Unfinished(f"{error}; a program may still be writing this file") from None
+        raise
 
 
 def _check_unchanged(file: File, state: State) -> None:

@@ -140,9 +140,9 @@ class _Begin(Change):
             if self.strict_ids and state.replaying:
                 each.since_us = self._first_beginning_us(ledger, each)
             ledger.check_in_window(each.load.day, self.today[0])
-            check_may_commit(ledger, each, self.revised, self.shares_days)
             since_us = each.since_us if self.trial and each.load.full else 0
             answers[each.load.id] = replace(each.load, missing=each.missing(), since_us=since_us)
+        check_may_commit(ledger, new, self.revised, self.shares_days)
         if self.by_loads:
             repeats.check_across_forms(ledger, wanted)
         if not self.trial:

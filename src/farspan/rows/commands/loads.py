@@ -92,8 +92,7 @@ class _Commit(Change):
     ) -> list[Load]:
         """They all stay open if one lacks batches, or must be checked again."""
         ledger = state.ledger(self.dataset)
-        for running in days:
-            check_may_commit(ledger, running, revised, shares_days)
+        check_may_commit(ledger, days, revised, shares_days)
         for running in days:
             send_back_unsafe(state, running, self.members, short.get(running.load.id, ()))
             if revised and corrections.needs_new_keys(ledger, running):
@@ -325,8 +324,24 @@ def _takes_keys_of(done: Load, other: OpenLoad) -> bool:
     return not guards.may_replace(its, numbered, done)
 
 
-def check_may_commit(ledger: Ledger, running: OpenLoad, revised: bool, shares_days: bool) -> None:
+def check_may_commit(
+    ledger: Ledger, days: Sequence[OpenLoad], revised: bool, shares_days: bool
+) -> None:
     """It is asked at the beginning too, so that nobody sends a load in vain."""
+    for running in days:
+        _check_undoes_nothing(ledger, running, revised, shares_days)
+        if not running.by_loads:
+            former_repeats.check(ledger, running)
+    repeats.check(ledger, days)
+    for running in (each for each in days if each.declared and not each.any_day):
+        if running.night:
+            exports.check_has_date(ledger, running.load)
+        (exports if running.by_loads else former_repeats).check_addition(ledger, running.load)
+
+
+def _check_undoes_nothing(
+    ledger: Ledger, running: OpenLoad, revised: bool, shares_days: bool
+) -> None:
     load = running.load
     if not (shares_days and corrections.retires_addition(ledger, load)):
         (corrections.check_alone if revised else declared.check_alone)(ledger, running)
@@ -335,8 +350,3 @@ def check_may_commit(ledger: Ledger, running: OpenLoad, revised: bool, shares_da
     if not running.any_day:
         drops_before_us = running.since_us if load.full else 0
         exports.check_not_late(ledger, load.op, load.exported, exports.FOR_LOAD, drops_before_us)
-    (repeats if running.by_loads else former_repeats).check(ledger, running)
-    if running.declared and not running.any_day:
-        if running.night:
-            exports.check_has_date(ledger, load)
-        (exports if running.by_loads else former_repeats).check_addition(ledger, load)

@@ -7,6 +7,7 @@ the other days.
 
 from collections import defaultdict
 from collections.abc import Sequence
+from datetime import date
 
 from farspan.errors import Conflict
 from farspan.rows.api import NO_LINES, Load
@@ -14,27 +15,35 @@ from farspan.rows.state import Ledger, OpenLoad
 from farspan.rows.table import old_loads
 
 
-def check(ledger: Ledger, running: OpenLoad) -> None:
-    """Raise Conflict if the load would count the lines of another one a second time.
+def check(ledger: Ledger, days: Sequence[OpenLoad]) -> None:
+    """Raise Conflict if a load, or a day of a history, would count another's lines a second time.
 
     One without a checksum is a program's own, which may go on adding after its day's export.
     """
-    load = running.load
-    adds = load.checksum and load.content != NO_LINES and (load.op == "add" or load.day)
-    if running.again or not adds:
+    asked = (each.load for each in days if each.by_loads and not each.again)
+    with_lines = (load for load in asked if load.checksum and load.content != NO_LINES)
+    if not (loads := [load for load in with_lines if load.op == "add" or load.day]):
         return
+    twins: dict[str, list[Load]] = {load.checksum: [] for load in loads}
+    exports: dict[date | None, Load] = {}
     for other in ledger.committed.values():
-        if other.checksum == load.checksum and _doubles(ledger, load, other):
-            raise already_loaded(ledger, load, other)
-    if old_loads.would_double(ledger, load):
-        raise already_loaded(ledger, load, None)
-    is_ordered = load.op == "add" and load.day and not running.any_day
-    if is_ordered and (export := _full_load_of(ledger, load)):
-        raise Conflict(
-            f"this addition to {load.day} may count twice, since dataset {ledger.dataset.name} has "
-            f"all lines of that day from the full load {export.name}; if that lacks these lines, "
-            "pass --again, or to take late lines every night, --any-day"
-        )
+        if other.checksum in twins:
+            twins[other.checksum].append(other)
+        if other.full and other.day:
+            exports[other.day] = other
+    for load in loads:
+        for other in twins[load.checksum]:
+            if _doubles(ledger, load, other):
+                raise already_loaded(ledger, load, other)
+        if old_loads.would_double(ledger, load):
+            raise already_loaded(ledger, load, None)
+    for load in loads if loads[0].op == "add" and not days[0].any_day else ():
+        if (export := exports.get(load.day)) and export.id != load.id and ledger.counts(export):
+            raise Conflict(
+                f"this addition to {load.day} may count twice, since dataset {ledger.dataset.name} "
+                f"has all lines of that day from the full load {export.name}; if that lacks these "
+                "lines, pass --again, or to take late lines every night, --any-day"
+            )
 
 
 def check_across_forms(ledger: Ledger, wanted: Sequence[OpenLoad]) -> None:
@@ -67,17 +76,6 @@ def _doubles(ledger: Ledger, load: Load, other: Load) -> bool:
     if (load.history and other.history) or not other.day:  # each line states its own day
         return False
     return "add" in (load.op, other.op) or ledger.counts(other)
-
-
-def _full_load_of(ledger: Ledger, addition: Load) -> Load | None:
-    if not (since_us := ledger.writers_of(addition.day).full_since_us):
-        return None
-    for other in reversed(ledger.committed.values()):
-        if other.time_us < since_us:
-            break
-        if other.full and other.day == addition.day and other.id != addition.id:
-            return other if ledger.counts(other) else None
-    return None
 
 
 def already_loaded(ledger: Ledger, load: Load, other: Load | None) -> Conflict:
