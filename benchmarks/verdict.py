@@ -11,7 +11,7 @@ from scipy.linalg import eigh
 from farspan.errors import Refused
 from farspan.report.exact import Pooled, bounded, exact_pca
 from farspan.specs import MAX_PRIVACY_COST, MIN_RELIABILITY, Forecast, SolverSettings
-from farspan.weighting import weigh
+from farspan.weighting import item_weights, weigh
 
 CHEAP = MAX_PRIVACY_COST / 2  # a job that truly costs less should not be refused
 DENSE_COLUMNS = 2500
@@ -85,8 +85,10 @@ def is_outside(error, bound):
     return bound is not None and error > bound
 
 
-def weighted(sites, weighting, idf):
-    values = (weigh(x.indptr, x.indices, x.data, weighting, idf) for x in sites)
+def weighted(sites, weighting, result):
+    own = weighting.counts_items
+    weights = item_weights(result.idf, result.solution.rows, weighting) if own else None
+    values = (weigh(x.indptr, x.indices, x.data, weighting, weights) for x in sites)
     return [
         sp.csr_array((v, x.indices, x.indptr), x.shape) for v, x in zip(values, sites, strict=True)
     ]
@@ -109,7 +111,7 @@ def judge(chain, sites, k, raw=False, **how):
     verdict.cpu_s, verdict.forecast = time.process_time() - start, result.forecast
     verdict.figures["bits"] = result.bits_per_entry
     if "weighting" in how:
-        sites = weighted(sites, how["weighting"], result.idf)
+        sites = weighted(sites, how["weighting"], result)
     check(verdict, sites, result, raw)
     return verdict
 

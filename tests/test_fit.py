@@ -217,7 +217,7 @@ def test_a_dear_job_is_refused_and_the_way_on_repeats_its_bits(files, matrices, 
 
     accepted = fit(out, "--max-privacy-cost", enough, *private)
     quality = json.loads((out / "manifest.json").read_text())["quality"]
-    assert f"{100 * (quality['privacy_cost'] + quality['unseen_cost']):.2f}" == figure
+    assert f"{100 * quality['privacy_cost']:.2f}" == figure
     assert check(matrices, *accepted, privacy_cost=quality["privacy_cost"]).passes
     assert same_bits(fit(tmp_path, "--max-privacy-cost", 1, "--wan", "none", *private), accepted)
 

@@ -91,7 +91,8 @@ NOISY = "private", "masked"  # the policies that add noise, and so have a budget
 WITHOUT_NOISE = (
     "have every site choose a policy without noise, under which exact totals can reveal rows: "
     "secure, which masks the sums of three or more sites, or open. A deployment sets that in its "
-    'configuration, as in policy = "secure", and `farspan fit` takes --policy secure'
+    'configuration, as in policy = "secure", and `farspan fit` takes --policy secure '
+    "or --policy open"
 )
 FEWEST_SECURE_SITES = 3  # with two, each could take its own part from a total
 
@@ -210,7 +211,7 @@ class Quality(Struct, frozen=True, kw_only=True):
     variance_error: float | None = None  # private: the most that one may be off, relatively
     total_variance_error: float | None = None  # the same, of the total variance
     mean_noise: float | None = None  # private: the deviation of an item's mean, with any bias
-    unseen_cost: float | None = None  # private: what the job could not rule out, on top
+    unseen_cost: float | None = None  # the part of `privacy_cost` that could not be ruled out
     shield_entries: int = 0  # these two are only set in versions of release 0.1.0
     shield_cost: float = 0.0
 
@@ -235,6 +236,7 @@ class Privacy(Struct, frozen=True, kw_only=True):
     delta: float
     mu_squared: float  # which adds up over jobs; see `accountant`
     mass_noise: float | None = None  # for the next night: the deviation of an item's mass, per row
+    count_noise: float | None = None  # the same of its count
     distance_bound: float | None = None  # rows further from the centre were then moved towards it
     centre: list[tuple[int, float]] = []  # its columns that are not zero, and their values
     has_far_rows: bool = False  # whether that has visibly changed them

@@ -28,8 +28,12 @@ def item_weights(idf: Array, rows: int, weighting: Weighting) -> Array:
 
 def item_divisors(idf: Array, rows: int, weighting: Weighting) -> Array:
     """Each item's count plus 5, to the item power. The count is the one that its IDF stands for."""
-    counts = np.rint((1.0 + rows) * exp(1 - idf.astype(np.float64)) - 1)
-    return exp(weighting.powers[1] * log(counts.clip(0) + _ADDED_ROWS))
+    return exp(weighting.powers[1] * log(counts_of(idf, rows).clip(0) + _ADDED_ROWS))
+
+
+def counts_of(idf: Array, rows: int) -> Array:
+    """The inverse of `inverse_frequency`."""
+    return np.rint((1.0 + rows) * exp(1 - idf.astype(np.float64)) - 1)
 
 
 def _log1p(values: Array) -> Array:

@@ -28,11 +28,11 @@ from tests.engine.harness import Run
 PINNED = {  # cold, then warm
     "crowded": ["0c0bedf6a6d48a03", "5e1d26462c26d98d"],
     "crowded binary": ["4fd4c98509ebf912", "74a24ce144a424ff"],
-    "crowded private": ["13f7c3176806928b", "f8f0e608886aa37f"],
+    "crowded private": ["3992e3648841a7fe", "2f404a527cc69c06"],
     "thin": ["e3cae247b5eef22d", "90fdcb2d2f687cc6"],
-    "thin private": ["7cca8d6c6753d2c8", "5d3d9934cfebbbe4"],
+    "thin private": ["4e95d9d44cdf5bb4", "c3a708ee277c18df"],
     "thin wide": ["681295b0c6a13115", "0770e7e351f43329"],
-    "thin wide private": ["863c62a2235a96d8", "12bdd816d3750915"],
+    "thin wide private": ["4a524d1a14828f32", "5f16850c11b58839"],
 }
 NEW_ROWS = 60
 SETTINGS = SolverSettings(max_privacy_cost=1)

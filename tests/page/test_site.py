@@ -143,7 +143,7 @@ async def test_a_private_job_shows_its_cost_and_what_is_left_of_the_budget(world
     await page.shows("#job-facts", "with 100% accepted")
     missed = share((await facts(page))["variance missed in all, estimated"])
     assert missed == pytest.approx(quality.missed_in_all, rel=0.05) and quality.privacy_cost > 0
-    hidden = share((await facts(page))["more that noise may hide"])
+    hidden = share((await facts(page))["of that, what noise may hide"])
     assert hidden == pytest.approx(quality.unseen_cost, rel=0.05, abs=1e-5)
     await page.screenshot("healthy-private")
     assert await page.evaluate("[models, datasets].every((e) => e.scrollWidth <= e.clientWidth)")
@@ -152,7 +152,7 @@ async def test_a_private_job_shows_its_cost_and_what_is_left_of_the_budget(world
     shown = await facts(page)
     assert (shown["Accepted cost"], shown["Exposure"]) == ("100.000%", f"{quality.exposure:.3g}")
     assert share(shown["Privacy cost"]) == pytest.approx(quality.privacy_cost, abs=1e-5)
-    assert share(shown["More that noise may hide"]) == pytest.approx(quality.unseen_cost, abs=1e-5)
+    assert share(shown["Part that noise may hide"]) == pytest.approx(quality.unseen_cost, abs=1e-5)
 
     nights = []  # each as (noise, number)
     await page.open(world.page_of("home"))

@@ -17,7 +17,7 @@ from farspan.report.exact import Pooled, bounded, exact_pca
 from farspan.sim.chain import Chain
 from farspan.sim.inprocess import NIGHTLY_ALLOWANCE, fit
 from farspan.specs import COLD_ALLOWANCE, MAX_PRIVACY_COST, MIN_RELIABILITY, Allowance
-from farspan.weighting import weigh
+from farspan.weighting import item_weights, weigh
 from tests.algorithm.sweep import spread
 from tests.privacy.rows import ANY_COST, counts_of
 
@@ -74,7 +74,7 @@ class Version:
     def __str__(self):
         quality, bound = self.quality, self.quality.variance_error
         return (
-            f"missed {self.missed:.3%}, stated {quality.privacy_cost:.3%} + "
+            f"missed {self.missed:.3%}, stated {self.seen_cost:.3%} + "
             f"{quality.unseen_cost or 0:.3%}, variance {self.variance:.1%} "
             f"(stated {bound and f'{bound:.1%}'}), {self.solution.rounds} rounds, "
             f"exposure {quality.exposure:.3g}, {self.published.mean():.0%} published"
@@ -89,22 +89,26 @@ class Version:
     @property
     def cost(self):
         """As it counts against `max_privacy_cost`."""
-        return self.quality.privacy_cost + (self.quality.unseen_cost or 0)
+        return self.quality.privacy_cost
+
+    @property
+    def seen_cost(self):
+        return self.cost - (self.quality.unseen_cost or 0)
 
     @property
     def understated(self):
-        """The miss, over its documented bound."""
-        return self.missed / (self._settings.loss + 1.25 * self.quality.privacy_cost + 1e-3)
+        """The miss over its documented bound, even without what the job could not rule out."""
+        return self.missed / (self._settings.loss + 1.25 * self.seen_cost + 1e-3)
 
     @property
     def unforeseen(self):
         """The same, if the bound includes what the job could not rule out."""
-        bound = self._settings.loss + 1.25 * self.quality.privacy_cost + 1e-3
+        bound = self._settings.loss + 1.25 * self.seen_cost + 1e-3
         return self.missed / (bound + (self.quality.unseen_cost or 0))
 
     @property
     def overstated(self):
-        return self.quality.privacy_cost / (2 * self.missed + 1e-3)
+        return self.seen_cost / (2 * self.missed + 1e-3)
 
     @property
     def refused(self):
@@ -250,7 +254,7 @@ class Trial:
                 result = fit(sites, k, settings, **start_from | how)
         self.cpu_s += time.process_time() - start
         if weighting := how.get("weighting"):
-            sites = [weighted(sp.csr_array(x), weighting, result.idf) for x in sites]
+            sites = [weighted(sp.csr_array(x), weighting, result) for x in sites]
         self.versions.append(version := Version(sites, result, settings, allowance))
         self.limit(version, **PROMISES | (limits or {}))
         return version
@@ -281,9 +285,11 @@ class Trial:
         return self
 
 
-def weighted(x, weighting, idf):
+def weighted(x, weighting, result):
+    own = result.idf is not None
+    weights = item_weights(result.idf, result.solution.rows, weighting) if own else None
     return sp.csr_array(
-        (weigh(x.indptr, x.indices, x.data, weighting, idf), x.indices, x.indptr), x.shape
+        (weigh(x.indptr, x.indices, x.data, weighting, weights), x.indices, x.indptr), x.shape
     )
 
 

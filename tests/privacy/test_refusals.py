@@ -1,7 +1,9 @@
 """A dear job is refused for little, and each remedy that its refusal names works."""
 
+import numpy as np
 import pytest
 
+from farspan.algorithm.privacy.sums import Sums
 from farspan.config import EXPOSURE_LIMIT
 from farspan.errors import Refused
 from farspan.sim.inprocess import fit
@@ -66,20 +68,47 @@ def test_a_night_is_refused_for_what_it_cannot_rule_out_and_each_remedy_works():
     with pytest.raises(Refused, match=r"what the noise may hide.*--row-bound") as refusal:
         night(None)
     quality = night(figure_in(refusal)).quality
-    assert 0 < quality.unseen_cost <= figure_in(refusal) - quality.privacy_cost
+    assert 0 < quality.unseen_cost <= quality.privacy_cost <= figure_in(refusal)
     for remedy in {"row_bound": 8}, {"most": 1.0}:
         assert night(1, **remedy).quality.unseen_cost < 0.005
 
 
 @pytest.mark.parametrize("fans", [1, 4])
-def test_a_night_that_cannot_rule_out_far_rows_is_refused_or_states_their_cost(fans):
-    before, after = (plays_beside_years(n) for n in (0, fans))
+def test_a_night_without_spare_budget_states_what_far_rows_cost(fans):
     trial = Trial(0)
-    parent = trial(before, 4)
-    for trial.secret in range(3):
-        night = trial(after, 4, parent, allowance=NOTHING_SPARE)
-        privacy = night.solution.privacy
-        assert night.missed > 0.5
-        if night.cost < night.missed:
-            assert privacy.possible_far_rows >= fans and privacy.possible_far_cost > night.missed
-            assert f"up to {privacy.possible_far_rows} rows" in str(privacy)
+    parent = trial(plays_beside_years(0), 4)
+    night = trial(plays_beside_years(fans), 4, parent, allowance=NOTHING_SPARE)
+    assert night.cost > night.missed > 0.5 and night.solution.privacy.has_far_rows
+    assert night.variance_error <= 1 and night.total_variance_error <= 1
+
+
+def test_such_a_night_without_far_rows_has_no_such_cost():
+    trial = Trial(0)
+    night = trial(sites := plays_beside_years(0), 4, trial(sites, 4), allowance=NOTHING_SPARE)
+    privacy = night.solution.privacy
+    assert privacy.centre and not (privacy.has_far_rows or privacy.possible_far_rows)
+
+
+def test_under_an_epsilon_the_far_rows_that_noise_may_hide_count_too():
+    how = {"policy": "private", "allowance": Allowance(3, 4.5, 2, 3)}
+    with pytest.raises(Refused, match=r"Noise may hide rows.*large means \(300, .*Subtract"):
+        fit(plays_beside_years(0), 4, SolverSettings(max_privacy_cost=0.3), **how)
+    version = Trial(0)(plays_beside_years(1), 4, **how)
+    assert version.cost > version.missed > 0.5
+
+
+def test_a_variance_without_a_lower_bound_counts_as_unseen(monkeypatch):
+    measure = Sums.variances
+
+    async def vague(*args):
+        found = await measure(*args)
+        return found._replace(low=np.r_[found.low[:-1], 0])
+
+    monkeypatch.setattr(Sums, "variances", vague)
+    with pytest.raises(Refused, match="tell every component's variance from zero"):
+        fit(calm(), 4, SolverSettings(max_privacy_cost=0.05), policy="private")
+
+
+def test_a_bound_on_the_variances_is_stated_however_wide():
+    version = Trial(0)(rows.beside_incomes(0), 4)
+    assert version.quality.variance_error > 1 > version.variance_error

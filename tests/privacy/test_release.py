@@ -5,8 +5,9 @@ sums, so that both runs have the same public values throughout.
 """
 
 import ast
+import asyncio
 from collections import defaultdict
-from functools import cache
+from functools import cache, partial
 from inspect import currentframe, getfile, getsourcelines
 from pathlib import Path
 from traceback import walk_stack
@@ -47,7 +48,8 @@ JOBS = {  # the rows, of which the last site's get another, and the job's option
     "a tiny site": ([*USUAL, USUAL[0][:1]], {}),
     "an empty site": ([*USUAL, USUAL[0][:0]], {}),
     "a column of years": (YEARS, {}),
-    "years, and exposure to spare": (YEARS, {"allowance": Allowance(3, 12)}),
+    "years under an epsilon": (YEARS, {"allowance": Allowance(3, 12, 30, 120)}),
+    "powers": (USUAL, {"weighting": Weighting(values="log1p", row_power=0.5, item_power=0.5)}),
     "a stated bound": (USUAL, {"row_bound": 1000.0}),
     "spikes": (SPIKES, {"row_bound": 60.0}),
     "epsilon": (USUAL, {"allowance": Allowance(3, 4.5, 30, 45)}),
@@ -78,7 +80,13 @@ class Run:
 
     def __init__(self, sites, options, first=None):
         self.sums, self.starts, self.callers = defaultdict(list), {}, defaultdict(list)
-        release, start = Outlet.release, Outlet.open
+        self.far = defaultdict(list)  # these and the `starts` are outside the guarantee
+        release, start, octaves = Outlet.release, Outlet.open, Outlet.octaves
+
+        async def telling(outlet, own):
+            (told := self.far[outlet.site.name]).append(await own())
+            sent = (first or self).far[outlet.site.name][len(told) - 1]
+            return await octaves(outlet, partial(asyncio.sleep, 0, sent))
 
         async def opening(site, job, source, *own):
             self.starts[site.name] = own
@@ -97,7 +105,7 @@ class Run:
 
             return await release(outlet, kind, sums._replace(part=part), exposure, route, masked)
 
-        with patch.object(Outlet, "release", releasing), patch.object(Outlet, "open", opening):
+        with patch.multiple(Outlet, release=releasing, open=opening, octaves=telling):
             self.result = fit(sites, K, policy="private", **{"settings": BRIEF} | options)
 
     @property
@@ -231,6 +239,10 @@ def test_these_jobs_make_every_kind_of_release():
     assert kinds == {"fill", "moments", "caps", "gram", "variance", "masked", "residual"}
     crossed = {address.kind for run in runs for address in run.crossed}
     assert crossed == kinds | {"start", "idf", "mean", "step"}
+
+
+def test_only_a_job_beside_years_and_without_an_epsilon_tells_of_its_far_rows():
+    assert [job for job in JOBS if first_run(job)[1].far] == ["a column of years"]
 
 
 def test_they_reach_every_place_in_the_code_that_makes_one():

@@ -125,7 +125,7 @@ def _facts(model: Model) -> str:
     if quality.exposure is not None:
         own = manifest.settings.max_privacy_cost
         facts["Accepted cost"] = _share(manifest.model.max_privacy_cost if own is None else own)
-        facts["More that noise may hide"] = _share(quality.unseen_cost)
+        facts["Part that noise may hide"] = _share(quality.unseen_cost)
         facts["Exposure"] = f"{quality.exposure:.3g}"
     if solution.secure:
         facts["Sums between sites"] = "all masked"

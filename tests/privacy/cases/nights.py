@@ -218,7 +218,7 @@ def years():
 
 
 HEAVY_PLAYS = {"make": partial(baskets, 1000, 20), "row_bound": 14.0}
-FAR = {"understated": np.inf, "total": 0.1}
+FAR = {"total": 0.1}
 
 CASES = {
     "many rounds": partial(many_rounds, None),

@@ -10,6 +10,7 @@ import copy
 import hashlib
 import math
 from collections.abc import Awaitable, Callable
+from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
@@ -169,46 +170,72 @@ def item_sums(matrix: Matrix, name: str, bounds: tuple[float, float]) -> Sum:
     `bounds` are those of a row's length and of one value. The two sums share no entry, so a row's
     part is no longer than the row.
     """
-    site, layout, step = matrix.site, matrix.layout, grid(bounds[0])
-    matrix, most = within(matrix, bounds[0]), max(int(min(bounds) / step), 1)
-    items = np.empty(0) if matrix.item_factors is None else matrix.item_factors
+    return _tallied(name, [(within(matrix, bounds[0]), bounds)])[0]
 
-    def add(free: list[Array], factors: Array | None, raw: Arrays) -> None:
-        assert factors is not None
-        factors = factors / step
+
+def sums_and_counts(
+    matrix: Matrix, name: str, bounds: tuple[float, float], length: float
+) -> list[Sum]:
+    """`item_sums`, and the same of ones in rows of that `length` at most. One read makes both."""
+    sizes = matrix.sizes
+
+    async def factors(shard: int) -> Arrays:
+        return [_factors(np.sqrt((await sizes(shard))[2]), length)]
+
+    own = Parts(matrix.site, f"factors of the ones of {name}", sizes.holders, factors, None)
+    ones = replace(matrix, name=name, maps=(np.ones_like,), row_factors=own, item_factors=None)
+    return _tallied(name, [(within(matrix, bounds[0]), bounds), (ones, (length, 1))])
+
+
+def _tallied(name: str, each: list[tuple[Matrix, tuple[float, float]]]) -> list[Sum]:
+    """The `item_sums` of matrices that have the same raw tiles, and no row over its bound."""
+    first, steps = each[0][0], [grid(bounds[0]) for _, bounds in each]
+    site, layout = first.site, first.layout
+    mosts = [max(int(min(own[1]) / step), 1) for own, step in zip(each, steps, strict=True)]
+    shape = len(each), layout.columns, 2
+
+    def add(free: list[Array], factors: list[Array | None], raw: Arrays) -> None:
         try:
             sums = free.pop()
         except IndexError:
-            sums = np.zeros((layout.columns, 2), np.int64)
-        for walk in matrix.walks(raw):
-            add_signed_sums(walk, factors, items, most, sums)
+            sums = np.zeros(shape, np.int64)
+        for (matrix, _), r, step, most, own in zip(each, factors, steps, mosts, sums, strict=True):
+            assert r is not None
+            r, items = r / step, np.empty(0) if matrix.item_factors is None else matrix.item_factors
+            for walk in matrix.walks(raw):
+                add_signed_sums(walk, r, items, most, own)
         free.append(sums)
 
     async def tally() -> Arrays:
         free: list[Array] = []  # one for each thread that has been at work at once
 
         async def one(shard: int) -> None:
-            await matrix.walk(matrix.raw, shard, partial(add, free, await matrix.r(shard)))
+            factors = [await matrix.r(shard) for matrix, _ in each]
+            await first.walk(first.raw, shard, partial(add, free, factors))
 
-        await site.each(matrix.raw.units, one, site.fitting(16 * layout.columns))
-        return [await site.compute(_added, free, (layout.columns, 2))]
-
-    async def on_this_node(band: int) -> Arrays:
-        span = layout.band(band)
-        return await site.kept(kept_as, 0, tally, None, lambda own: [own[0][span]], True)
-
-    async def part(band: int) -> Deferred:
-        parts = [own for (own,) in await by_node(band)]
-        return partial(_added, parts, parts[0].shape)
+        await site.each(first.raw.units, one, site.fitting(8 * math.prod(shape)))
+        return list(await site.compute(_added, free, shape))
 
     def scales(band: int) -> Array:
         return np.ones((layout.band(band).stop - layout.band(band).start, 1))
 
+    def sum_of(number: int) -> Sum:
+        async def on_this_node(band: int) -> Arrays:
+            span = layout.band(band)
+            return await site.kept(kept_as, 0, tally, None, lambda own: [own[number][span]], True)
+
+        async def part(band: int) -> Deferred:
+            parts = [own for (own,) in await by_node(band)]
+            return partial(_added, parts, parts[0].shape)
+
+        by_node = on_every_node(site, f"sums {number} of {name}", on_this_node)
+        value = mosts[number] * steps[number]
+        longest = min(each[number][1][0], value * math.sqrt(layout.columns))
+        return Sum(part, 2, scales, steps[number], longest, value)
+
     # The cache outlasts this attempt, and the next may give the node other shards.
-    kept_as = f"tally of {name} {hashlib.sha256(str(matrix.raw.units).encode()).hexdigest()}"
-    by_node = on_every_node(site, f"sums of {name}", on_this_node)
-    longest = min(bounds[0], most * step * math.sqrt(layout.columns))
-    return Sum(part, 2, scales, step, longest, most * step)
+    kept_as = f"tally of {name} {hashlib.sha256(str(first.raw.units).encode()).hexdigest()}"
+    return [sum_of(number) for number in range(len(each))]
 
 
 def item_weights(factors: Array | None, scales: Array, support: Support) -> Array:

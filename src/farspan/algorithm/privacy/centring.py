@@ -47,7 +47,8 @@ async def centred(
     """The `weakest` variance is the parent's, or infinite in a cold job."""
     bound, ones = survey.row_bound, np.broadcast_to(1.0, len(centre))
     if not centre.any():
-        return Centred(centre, matrix, survey, Counting(matrix, survey, ones, bound))
+        is_plain = matrix.row_factors is None
+        return Centred(centre, matrix, survey, Counting(matrix, survey, ones, bound, is_plain))
     name, less = f"centred at {outlet.planned}", partial(_less, centre)
     matrix = replace(bounded.within(matrix, bound).rewritten(name, less, False), singles=False)
     # Well beyond the rows that show, unless a night could not rule out a crowd out there.

@@ -13,11 +13,15 @@ import numpy as np
 from farspan.algorithm.privacy import denoise
 from farspan.algorithm.privacy.basis import Basis
 from farspan.algorithm.privacy.sums import PROBES, SURE, Closer, Covariance, Sums
-from farspan.arrays import Array, reciprocal
+from farspan.arrays import Array, exp, log, reciprocal
 
 MARGIN = 1.2  # on a variance that the probes show, since they are few
-# What residuals point to, from the level (0) to the last spare (1): a component's, and any other's.
+# What residuals point to, from the level (0) to the last spare (1): a component's if a trend has
+# made it, and any other direction's. One that noise has made points to the level.
 _NEARNESS = 2 / 3, 1 / 2
+_EDGE_MASS = (
+    4 * math.sqrt(2) / (3 * math.pi)
+)  # times t ** 1.5: a semicircle's share within t of its edge
 _SLOWEST = 4  # times the last round's gain: the most that is taken to be still to come
 _SHARED = 1.3  # times what chance gives a mix of residuals
 _VAGUE = 0.3  # of a residual: the most noise with which it is stated
@@ -30,6 +34,8 @@ class Choice(NamedTuple):
     values: Array  # of the components and the spares
     gain: float  # the share that it added to the components' values
     step: float  # the mean value of the steps that it was offered
+    before: float  # the miss that was known already
+    chance: Array  # the least that exact PCA's values are
 
 
 class Check(NamedTuple):
@@ -73,8 +79,38 @@ async def checked(
     return await strips.site.compute(_check, strips.k, inside, *outside, choice, along)
 
 
+def chance_values(value: float, squares: float, rows: int, k: int) -> Array:
+    """The top k of directions that all have one mean `value`, and that many `squares` together.
+
+    Chance alone spreads theirs (Marchenko and Pastur, 1967), and any structure raises the top ones.
+    No residual shows how far those are, since so many others are nearly as strong.
+    """
+    if not (value > 0 and squares > 0):
+        return np.zeros(k)
+    row = squares / rows
+    ranks = (np.arange(1, k + 1) * value / (_EDGE_MASS * squares)).clip(0, 1)
+    falls = exp(log(ranks) * 2 / 3)
+    return np.asarray(value + row + 2 * math.sqrt(value * row) * (1 - falls))
+
+
 def _check(
     k: int, inside: Covariance, sketch: Array, noise: Array, choice: Choice, along: Array
+) -> Check:
+    """What was missed before too is noise. Only the rest of a residual may be a trend's."""
+    priced = partial(_priced, k, inside, sketch, noise, choice, along)
+    least = priced(0)
+    new = max(1 - choice.before / (least.miss or 1), 0)
+    return priced(_NEARNESS[0] * math.sqrt(new)) if new else least
+
+
+def _priced(
+    k: int,
+    inside: Covariance,
+    sketch: Array,
+    noise: Array,
+    choice: Choice,
+    along: Array,
+    near: float,
 ) -> Check:
     """Each direction may rise by as much as its residual allows, and the best k then count.
 
@@ -88,7 +124,7 @@ def _check(
     squares, doubts = np.square(mix.T @ sketch).mean(axis=1) - noise, noise * math.sqrt(2 / PROBES)
     edge = max(values[m - 1], 0)
     level = float(min(max(choice.step, 0), edge))
-    nearness = np.where(np.arange(len(values)) < k, *_NEARNESS)
+    nearness = np.where(np.arange(len(values)) < k, near, _NEARNESS[1])
     halves = (values - level - nearness * (edge - level)) / 2  # of the gaps
     lengths = np.maximum(squares, doubts) + np.square(1e-7 * edge)
     slopes = reciprocal(halves + np.sqrt(np.square(halves) + lengths))
@@ -98,6 +134,8 @@ def _check(
         half = (shares @ values[k:m] - edge) / 2  # its other part may be as strong as the edge
         reach[k] = max(reach[k], (edge + half + math.sqrt(half * half + square)) * (square > 0))
     top = np.argsort(-reach, kind="stable")[:k]
+    weak = top[reach[top] < choice.chance[0]]
+    reach[weak] = np.maximum(reach[weak], choice.chance[: len(weak)])
     swaps = np.linalg.eigvalsh(matrix)[-k:].sum() - matrix.diagonal()[:k].sum()  # mostly noise
     doubt = _CAUTION * math.sqrt(np.square(slopes * doubts)[top].sum()) + swaps / 4
     held = float((np.square(mix[:k]) @ values).sum())

@@ -1,15 +1,17 @@
-"""What the distance bound may have cost, from noisy counts of the rows that it moved far.
+"""What the distance bound may have cost, by the squares that it took from the rows.
 
-Telling one such row from none takes a mu squared of about 20, and a year's budget has 2 for a whole
-night. So a job states how many it could not rule out. journal/unseen-far-rows.md has the options.
+Telling one far row from none takes a mu squared of about 20, and a year's budget has 2 for a whole
+night. So each site measures its own rows exactly, and tells the others a power of two. That is
+outside the mechanism, so under an epsilon a noisy count stands in, and what it cannot rule out
+counts as unseen. journal/unseen-far-rows.md has the options.
 """
 
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
 
-from farspan.accountant import MOST_MU_SQUARED
 from farspan.algorithm.privacy import bounded
 from farspan.algorithm.privacy.snapshot import BoundedSnapshot
 from farspan.algorithm.privacy.strips import Strips
@@ -17,81 +19,93 @@ from farspan.algorithm.privacy.sums import Pool
 from farspan.algorithm.privacy.survey import sizes_of
 from farspan.arrays import Array
 from farspan.dataflow.blocks import Block, mapped
-from farspan.specs import MAX_PRIVACY_COST
+from farspan.dataflow.parts import total
 
 _FIRST_COUNT = 4  # its mu squared. Each further one has as much as all before it.
-_AMPLE, _SHARE = 0.3, 0.2  # a night with less exposure left spends that share of its usual one
 _SURE = 3  # deviations
 _NOTABLE = 0.01  # of the weakest component's value
 _ROUNDING = 1e-3  # of a row's square: what its scores may be off by
+_MOST_OCTAVES = 64  # over the weakest component's value: what a row counts for
 
 
 class FarRows(NamedTuple):
     """Costs are shares of the variance of exact PCA without the distance bound."""
 
-    are_seen: bool = False  # whether the bound takes much from any rows
+    lost: float = 0.0  # the most squares that the bound took, if that is notable
     cost: float = 0.0
     possible: int = 0  # the most rows that noise may hide
     possible_cost: float = 0.0
 
 
 async def far_rows(snapshot: BoundedSnapshot, strips: Strips, w: Block, values: Array) -> FarRows:
-    """Exact PCA gains from their squares outside the components, which have those `values`.
+    """Exact PCA gains from their squares outside the components `w`.
 
-    If those add up to the weakest one's, each such row counts as lying as far out as the row bound
-    lets it.
+    The `values` are those of the components and the spares.
     """
-    outlet, weakest, square = strips.outlet, max(values.min(), 1e-300), strips.farthest**2
-    old = await strips.source.parent_solution() if strips.job.layout.inherited else None
-    had_any = bool(old and old.privacy and old.privacy.has_far_rows)
-    was_dear = bool(old and had_any and old.quality.privacy_cost > MAX_PRIVACY_COST)
+    k, square, outlet = strips.k, strips.farthest**2, strips.outlet
+    held, weakest = values[:k].sum(), max(values[:k].min(), strips.least_value)
 
-    async def count(
-        squares: Block, enough: float, is_quiet: bool, is_known: bool
-    ) -> tuple[float, int]:
-        """The rows that are seen to lose `enough`, or else those that noise may hide.
+    def taken(squares: Block, unit: float, most: float) -> Block:
+        """From each row, of whose clipped length those are the `squares`."""
 
-        It counts again until it sees some, or rules out one. If the allowance does not settle it,
-        rows that the parent knew stay, and any job but a quiet night has one if that is likelier.
-        """
-
-        def lost(_: int, squares: Array, lengths: Array) -> Array:
+        def own(_: int, squares: Array, lengths: Array) -> Array:
             excess = (np.square(lengths / strips.survey.row_bound) - 1).clip(0)
-            return np.asarray(np.minimum(squares * excess, enough) / enough)
+            return np.asarray(np.minimum(squares * excess / unit, most))
 
-        parts = mapped(
-            1, lost, squares, strips.rows.pieces.of(sizes_of(snapshot.centred.matrix, 0, 1))
+        return mapped(
+            1, own, squares, strips.rows.pieces.of(sizes_of(snapshot.centred.matrix, 0, 1))
         )
-        most, spent, pool = min(MOST_MU_SQUARED / outlet.breadth, outlet.left / 2), 0.0, Pool()
-        if is_quiet and outlet.left < _AMPLE:  # which keeps some extra budget for trends
-            most = min(most, _SHARE * outlet.usual)
-        while True:
-            sums = bounded.vectors(strips.site, strips.name("far rows"), strips.shards, parts)
-            exposure = min(max(spent, _FIRST_COUNT / outlet.breadth), most - spent)
-            margin = _SURE * pool.add(*(await outlet.small("variance", sums, exposure))[:2])
-            spent, rows = spent + exposure, float(pool.mean.item())
-            if rows > max(margin, 0.5):
-                return max(rows, 1), 0
-            if rows + margin < 1 and rows < 0.5:
-                return 0, 0
-            if spent > 0.8 * most:
-                is_likely = is_known or (rows > 0.5 and not is_quiet)
-                return (1, 0) if is_likely else (0, math.floor(rows + margin))
 
-    def outside(_: int, z: Array) -> Array:
-        inside = np.square(bounded.row_lengths(z + along))[:, None]
-        return np.asarray(((1 - _ROUNDING) * square - inside).clip(0))
+    async def measured(squares: Block) -> float:
+        """The most that all sites' rows have lost, or 0 if that is not notable."""
+        least = _NOTABLE * weakest / len(strips.site.sites)
+        terms = mapped(1, _summed, taken(squares, least, math.ldexp(1, _MOST_OCTAVES)))
+        own = total(strips.site, strips.name("far rows"), strips.shards, terms.part)
+        octaves = await outlet.octaves(own)
+        return float(least * np.ldexp(1.0, octaves).sum() * octaves.any())
 
-    def cost(rows: float) -> float:
-        reach = snapshot.survey.row_bound + math.sqrt(np.square(snapshot.centred.centre).sum())
-        gain = rows * np.square(reach * strips.scale)
-        return float(gain / (gain + values.sum())) if rows else 0.0
+    def outside(along: Array) -> Callable[[int, Array], Array]:
+        def squares(_: int, z: Array) -> Array:
+            inside = np.square(bounded.row_lengths(z + along))[:, None]
+            return np.asarray(((1 - _ROUNDING) * square - inside).clip(0))
+
+        return squares
 
     whole = mapped(1, lambda _, own: own * square, strips.ones())
-    seen, possible = await count(whole, _NOTABLE * weakest, bool(old) and not had_any, had_any)
-    if not seen:
-        return FarRows(False, 0.0, possible, cost(possible))
+    if outlet.most_breadth < math.inf:
+        seen, possible = await _counted(strips, taken(whole, _NOTABLE * weakest, 1))
+        reach = snapshot.survey.row_bound + math.sqrt(np.square(snapshot.centred.centre).sum())
+        most = (seen + possible) * float(np.square(reach * strips.scale))
+        cost = float(most / (most + held or 1))
+        return FarRows(most, cost) if seen else FarRows(most, 0, possible, cost)
+    if not (lost := await measured(whole)):
+        return FarRows()
     along = await strips.sum(lambda s, w: strips.of(strips.items.mean, s) * strips.scale @ w, w)
-    scores = strips.multiplied(w, True)[1]
-    seen, possible = await count(mapped(1, outside, scores), weakest, False, was_dear)
-    return FarRows(True, cost(seen), possible, cost(possible))
+    beside = await measured(mapped(1, outside(along), strips.multiplied(w, True)[1]))
+    # Squares that are small beside the gap under the components only turn those a little.
+    gain = min(beside, lost) * lost / max(weakest - values[k:].max(initial=0), lost)
+    return FarRows(lost, float(gain / (gain + held or 1)))
+
+
+def _summed(_: int, parts: Array) -> Array:
+    return np.asarray(parts.sum(axis=0))
+
+
+async def _counted(strips: Strips, parts: Block) -> tuple[int, int]:
+    """The most rows that have those parts, if some are seen, or else if noise may hide them.
+
+    It counts again until it sees some, or rules out one, or has spent half of what is left.
+    """
+    outlet, spent, pool = strips.outlet, 0.0, Pool()
+    most = outlet.left / 2
+    while True:
+        sums = bounded.vectors(strips.site, strips.name("far rows"), strips.shards, parts)
+        exposure = min(max(spent, _FIRST_COUNT / outlet.breadth), most - spent)
+        margin = _SURE * pool.add(*(await outlet.small("variance", sums, exposure))[:2])
+        spent, rows = spent + exposure, float(pool.mean.item())
+        if rows > max(margin, 0.5):
+            return math.ceil(rows + margin), 0
+        if rows + margin < 1 and rows < 0.5:
+            return 0, 0
+        if spent > 0.8 * most:
+            return 0, max(math.floor(rows + margin), 1)

@@ -58,10 +58,18 @@ def noise_cost(strips: Strips, value: float) -> float:
     outlet, shape, least = strips.outlet, strips.shape, strips.least_value
     square = strips.m * shape.reach * shape.reach * shape.breadth / outlet.breadth  # of its cap
     noise = square * outlet.crowding() / outlet.usual * np.square(strips.scales)
-    spreads = strips.spreads.clip(least, max(value, least))
+    spreads = _spreads(strips).clip(least, max(value, least))
     coherent = max(strips.n * value - spreads.sum(), 0) / np.square(spreads).sum()
     signal = spreads + coherent * np.square(spreads)
     return float((signal / (1 + signal / noise * strips.published)).sum() / signal.sum())
+
+
+def _spreads(strips: Strips) -> Array:
+    """Noise gives every empty column a spread. So the unpublished ones share their sum."""
+    counts, hidden = strips.items.counts, ~strips.published
+    rows = counts.rows[hidden]
+    share = max(rows.sum(), 0) / (rows.clip(0).sum() or 1)
+    return np.asarray(np.where(hidden, share, 1) * strips.spreads)
 
 
 def _tell(strips: Strips, least: float, most: float, ends_plan: bool) -> None:

@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from farspan.algorithm.privacy.far import FarRows
 from farspan.algorithm.privacy.schedule import Found
 from farspan.algorithm.privacy.strips import Strips
 from farspan.algorithm.privacy.sums import SURE
@@ -31,45 +32,54 @@ def total(strips: Strips, found: Found) -> tuple[float, float, float]:
     return min(likely, most), least, most
 
 
-def stated(strips: Strips, found: Found, cost: float, has_far_rows: bool, centre: Array) -> Quality:
-    """The version's figures. Rows beyond the distance bound void those of its errors."""
+def costs(found: Found, far: FarRows) -> tuple[float, float]:
+    """The whole cost, and the part of it that the job could only not rule out."""
+    seen = found.miss + (1 - found.miss) * far.cost
+    unseen = max(found.unseen, found.unbounded)  # such a component may hold nothing
+    whole = min(seen + unseen + (1 - seen) * far.possible_cost, 1)
+    return whole, max(whole - seen, 0)
+
+
+def stated(strips: Strips, found: Found, far: FarRows, centre: Array) -> Quality:
+    """The version's figures. What the distance bound took widens or voids those of its errors."""
     items, values, centres = strips.items, found.values[: strips.k], strips.job.settings.centre
-    trace = (totals := total(strips, found))[0]
+    trace, least, most = total(strips, found)
     rounding = _FLOAT32 * abs(items.mean + centre).max()
-    is_sound = not has_far_rows
+    cost, unseen = costs(found, far)
     return Quality(
         missed_estimate=min(max(found.gain, 0), found.miss / 2),
-        residuals=found.residuals.tolist() if is_sound and found.residuals is not None else [],
+        residuals=[] if far.lost or found.residuals is None else found.residuals.tolist(),
         history=[each / (trace or 1) for each in found.history],
         privacy_cost=cost,
-        unseen_cost=found.unseen,
+        unseen_cost=unseen,
         exposure=strips.outlet.exposure,
         resolved_items=float(strips.published.mean()),
-        resolved_entries=_resolved_entries(strips, centre),
-        variance_error=_error(values, found.low, found.high) if is_sound else None,
-        total_variance_error=_error(*np.array(totals)[:, None]) if is_sound else None,
-        mean_noise=centres * items.error / strips.n + rounding if is_sound else None,
+        resolved_entries=_resolved_entries(strips),
+        variance_error=_error(values, found.low, found.high + far.lost * (found.high > 0)),
+        total_variance_error=_error(*np.array([[trace], [least], [most + far.lost]])),
+        mean_noise=None if far.lost else centres * items.error / strips.n + rounding,
     )
 
 
 def _error(values: Array, low: Array, high: Array) -> float | None:
-    """The most that any value is off by a factor, less 1. None if that may be twofold."""
+    """The most that any value is off by a factor, less 1. None if one may be zero."""
     own = high > 0
-    if not (own.any() and (2 * low > values)[own].all() and (high < 2 * values)[own].all()):
+    if not (own.any() and (low[own] > 0).all() and (values[own] > 0).all()):
         return None
     return float(np.maximum(values[own] / low[own], high[own] / values[own]).max() - 1)
 
 
-def _resolved_entries(strips: Strips, centre: Array) -> float | None:
-    """The published items' share of all values, unless noise hides it."""
-    items, own = strips.items, strips.published
-    masses = np.maximum(items.tonight, np.where(centre, abs(centre) * strips.n, -np.inf))
-    total, others = float(masses[own].sum()), max(float(masses[~own].sum()), 0)
-    if strips.survey.value_bound < 1.01 * strips.survey.usual_value:  # then the entries tell
-        others, own = max(strips.outlet.entries * strips.survey.usual_value - total, 0), ~own
-    noise = items.noise * math.sqrt(np.count_nonzero(~own))
-    whole = total + others
-    return max(total, 0) / whole if noise < _MOST_ENTRIES_NOISE * whole else None
+def _resolved_entries(strips: Strips) -> float | None:
+    """The published items' share of all entries, unless noise hides it.
+
+    If too many others add their noise, the number of all entries tells theirs.
+    """
+    counts, own = strips.items.counts, strips.published
+    shown, others = (max(float(counts.tonight[each].sum()), 0) for each in (own, ~own))
+    for rest, noisy in (others, ~own), (max(strips.outlet.entries - shown, 0), own):
+        if counts.noise * math.sqrt(np.count_nonzero(noisy)) < _MOST_ENTRIES_NOISE * (shown + rest):
+            return shown / (shown + rest)
+    return None
 
 
 async def reliability(strips: Strips, found: Found) -> Block:

@@ -68,7 +68,7 @@ _COUNT_SHARE = 0.01  # of the usual mu squared, for the number of rows
 _MEDIANS = 8  # times the median row's breadth: the most that a usual tail of rows has
 _COUNT_BREADTHS = 2  # with less, nights on usual rows are slow to see that an item has left
 _ENTRIES_BITS = 7  # so that their number is right to 1%
-_AHEAD = 3  # small sums of one kind may cross together, so as many are asked for beforehand
+_AHEAD = 4  # small sums of one kind may cross together, so as many are asked for beforehand
 _ANSWERS = {
     "fill": "idf",
     "moments": "mean",
@@ -323,6 +323,27 @@ class Outlet:
         """`release`, for a sum that has no line for an item."""
         (total,) = await self.several(kind, [(sums, exposure)], masked)
         return total
+
+    async def octaves(self, own: Callable[[], Awaitable[Array]]) -> Array:
+        """For each site, the least power of two from 0 on that is over its `own` number.
+
+        This is no release, and has no noise. No job under an epsilon may use it.
+        """
+        assert self.most_breadth == math.inf
+
+        async def send() -> bytes:
+            return pack(np.frexp((await own()).reshape(1))[1].clip(0).astype(np.int64))
+
+        async def answer(messages: list[Message]) -> bytes:
+            return pack(np.sort([message.arrays(("i8", 1))[0][0] for message in messages]))
+
+        self._rounds["starts"] += 1  # the first two are those of `open` and of the agreement
+        told = await pooled(
+            self.site, ("start", "starts"), 1 + self._rounds["starts"], send, answer
+        )
+        (octaves,) = told.arrays(("i8", len(self.site.sites)))
+        self.follow(octaves)
+        return octaves
 
     async def several(
         self, kind: str, each: Sequence[tuple[Sum, float]], masked: bool = True

@@ -54,7 +54,7 @@ async def rivals(
     The noise of a pass equals the parts of a `few` rows. No Gram matrix gets over the `most`.
     """
     strips = w.strips
-    counted = strips.items.noise / strips.survey.value_bound  # the same for the items' counts
+    counted = strips.items.counts.noise  # the same for the count that gives an item its line
     # An unseen crowd adds to what other rows have along it: about the variance of a usual entry's
     # item. The check's level is that of a pass's steps, which favour popular items under noise.
     spreads = strips.spreads.clip(0, check.weakest)

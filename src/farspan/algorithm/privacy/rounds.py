@@ -76,6 +76,7 @@ class Rounds:
         self.basis, self.m = Basis(strips), 0
         self.values = np.zeros(0)  # about those of the `frame`
         self.history: list[float] = []  # of the components: at the start, and after each round
+        self.total = 0.0  # of the rows' squares, once that is measured
         self._miss = 1.0  # before the first check
         self._few = self._looked = 0.0  # rows whose parts equal a pass's noise
         self._outside = np.zeros(self.k)  # as `outside`, before any round
@@ -310,7 +311,11 @@ class Rounds:
         turn, kept = orthonormal(wanted.T @ wanted, 1e-6 * np.square(wanted).sum(axis=0))
         frame = (wanted @ turn)[:, : kept[: self.m + scouts.shape[1]].sum()]
         self.values = self._floored(values @ np.square(mix.T @ frame), gram, frame)
-        self.choice = Choice(self.values[: self.m], 1 - before / after if after > 0 else 0, step)
+        rest = self.total - self.values.sum()
+        usual = min(step, rest / max(np.count_nonzero(self.strips.published) - frame.shape[1], 1))
+        chance = check.chance_values(usual, rest, self.strips.n, k)
+        gain = 1 - before / after if after > 0 else 0
+        self.choice = Choice(self.values[: self.m], gain, step, self._miss, chance)
         return np.asarray(wanted @ turn)
 
     def _follow(self, values: Array, scouts: Array, level: float, gain: float) -> None:

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from farspan.accountant import MOST_MU_SQUARED
 from farspan.algorithm.privacy import denoise, forecast
 from farspan.algorithm.privacy.basis import beside, random_directions
 from farspan.algorithm.privacy.rivals import exposure_to_see
@@ -16,7 +17,7 @@ from farspan.algorithm.privacy.sample import SAMPLED_DOSES
 from farspan.algorithm.privacy.start import guessed, sampled
 from farspan.algorithm.privacy.state import Inherited
 from farspan.algorithm.privacy.strips import Strips
-from farspan.algorithm.privacy.sums import Pool
+from farspan.algorithm.privacy.sums import Pool, Variances
 from farspan.arrays import Array
 from farspan.dataflow.blocks import Block
 from farspan.specs import MAX_PRIVACY_COST
@@ -62,6 +63,7 @@ class Found(NamedTuple):
     history: list[float]  # the components' values at the start, and after each round
     gain: float  # the share that the last round added
     ceiling: float = 0.0  # on the values outside the spares
+    unbounded: float = 0.0  # as in `Variances`
 
 
 async def begun(strips: Strips, start: Inherited | None) -> Rounds:
@@ -77,10 +79,9 @@ async def begun(strips: Strips, start: Inherited | None) -> Rounds:
 
     if start and strips.published.any():
         strips.source.begin("search")
-        before = (await strips.source.parent_solution()).quality
         risen = await denoise.shrunk(strips, column(items.rise), column(items.rise_noise))
         others = random_directions(strips, max(strips.m - start.w.width, 0) + _SEARCHED)
-        await rounds.begin(beside(start.w, risen, others), start.values, before.privacy_cost)
+        await rounds.begin(beside(start.w, risen, others), start.values, start.miss)
     await strips.measure()
     return rounds
 
@@ -109,6 +110,7 @@ class _Schedule:
     async def measure(self) -> None:
         """Call it first."""
         self._total = await self._rounds.sums.squares(_TOTAL * self._outlet.usual)
+        self._rounds.total = self._total[0]
 
     async def cold(self) -> None:
         """Early rounds can teach little, so they are on a sample, or else spend little."""
@@ -147,9 +149,8 @@ class _Schedule:
     async def warm(self, start: Inherited) -> None:
         """One round serves, unless the rows have changed much."""
         strips, rounds = self._strips, self._rounds
-        before = (await strips.source.parent_solution()).quality
         rounds.inherit(await self._ceiling())
-        self._care = max(MAX_PRIVACY_COST / max(before.privacy_cost, MAX_PRIVACY_COST), _LEAST_CARE)
+        self._care = max(MAX_PRIVACY_COST / max(start.miss, MAX_PRIVACY_COST), _LEAST_CARE)
         if self._outlet.most < 2 * self._outlet.usual:  # so the last look needs some of the usual
             look = exposure_to_see(rounds.sums, start.values[: strips.k].min() / 2)
             self._reserved = min(2 * look, self._care * self._usual_left / 2)
@@ -159,7 +160,7 @@ class _Schedule:
         for _ in range(count):
             await rounds.round(self._split(dose, _WARM))
         await self._look()
-        cost = before.privacy_cost + (before.unseen_cost or 0)
+        cost = start.miss + start.unseen
         bearable = _DEARER * cost if cost > MAX_PRIVACY_COST else _BEARABLE
         await self._improve(dose, _WARM, bearable)
 
@@ -177,7 +178,7 @@ class _Schedule:
         if start and rounds.history[0] and not is_noise:  # less what the rounds' caps took
             likely = rounds.values[: z.width] * start.values[:k].sum() / rounds.history[0]
         exposure = min(self._for_variances * max(outlet.usual, outlet.planned), 0.9 * outlet.left)
-        measured = await rounds.sums.variances(z, rounds.scale(z.width), exposure, likely)
+        measured = await self._variances(z, exposure, likely)
         values, low, high = (np.pad(each, (0, k - z.width)) for each in measured)
         total = await self._closer_total(min(exposure, outlet.left / 2))
         values = np.r_[values, np.pad(rounds.values[: rounds.m], (0, m - rounds.m))[k:]]
@@ -186,8 +187,18 @@ class _Schedule:
         rounds.basis.drop()
         history = rounds.history if self._fixed is None else rounds.history[-self._fixed - 1 :]
         costs = last.residuals, last.miss, last.unseen
-        gain = rounds.choice.gain
-        return Found(w, values, low, high, *costs, *total, history, gain, rounds.ceiling)
+        found = Found(w, values, low, high, *costs, *total, history, rounds.choice.gain)
+        return found._replace(ceiling=rounds.ceiling, unbounded=measured.unbounded)
+
+    async def _variances(self, z: Block, exposure: float, likely: Array | None) -> Variances:
+        """They are measured more closely while some that matter have no lower bound."""
+        rounds, outlet, loss = self._rounds, self._outlet, self._strips.job.settings.loss
+        while True:
+            found = await rounds.sums.variances(z, rounds.scale(z.width), exposure, likely)
+            exposure *= _RECHECK
+            can_pay = exposure < min(outlet.left / 2, MOST_MU_SQUARED / outlet.breadth)
+            if found.unbounded <= loss or rounds.is_loud or not can_pay:
+                return found
 
     async def _closer_total(self, exposure: float) -> tuple[float, float]:
         """And its deviation. Its error is in every share of the variance that a version states."""

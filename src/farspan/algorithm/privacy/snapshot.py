@@ -8,9 +8,10 @@ import numpy as np
 
 from farspan.algorithm.columns import Columns
 from farspan.algorithm.matrix import Matrix
-from farspan.algorithm.privacy import bounded, items, rare, state
+from farspan.algorithm.privacy import bounded, counts, items, rare, state
 from farspan.algorithm.privacy.centring import Centred, centre_of, centred
-from farspan.algorithm.privacy.items import Counts, Items
+from farspan.algorithm.privacy.counts import Counts, Release
+from farspan.algorithm.privacy.items import Items, Known
 from farspan.algorithm.privacy.release import Outlet
 from farspan.algorithm.privacy.strips import Strips
 from farspan.algorithm.privacy.survey import (
@@ -29,6 +30,7 @@ from farspan.dataflow.parts import total
 from farspan.dataflow.site import Arrays
 from farspan.errors import Refused
 from farspan.specs import Solution
+from farspan.weighting import item_weights
 
 _LONGEST = 2.0**16  # times the bound: what a row counts for in the site's own figures
 _MOST_COUNTS = 3
@@ -41,7 +43,7 @@ class BoundedSnapshot(Snapshot):
     centred: Centred
     ones: Matrix  # in place of the rows' values
     counted: Callable[[float], Awaitable[Strips]]
-    """The strips again, after a count with that share of the usual exposure."""
+    """The strips again, after a count with that share of the usual exposure. A night lacks it."""
 
     async def strips(self) -> Strips:
         """Makes the job's first releases."""
@@ -55,30 +57,41 @@ class BoundedSnapshot(Snapshot):
         self.ones, filled = raw.mapped("ones", np.ones_like), None
         matrix = self.ones if job.model.weighting.counts_items else self._valued(raw)
         outlet = await Outlet.open(site, job, source, size, await self._digest(matrix))
+        idf = await self._parent_idf() if job.model.weighting.counts_items else None
+        old = await state.known(site, job, source, outlet.rows, idf)
         if job.model.weighting.counts_items:
-            filled = await self._filled(outlet, self.ones)
-            await self._weigh_items(await self._idf(outlet, filled), outlet.rows)
+            filled = await self._filled(outlet, old)
+            own = await site.compute(counts.idf, filled, outlet.rows, job.model.weighting)
+            await self._weigh_items(own, outlet.rows)
+            if parent and idf is not None:
+                old = await site.compute(self._reweighed, old, idf, parent.rows)
             matrix = self._valued(raw)
         matrix = self._weighted(matrix)
         self.survey = await self._survey(outlet, matrix, bound)
-        self.counted = partial(self._strips, outlet, matrix, parent, filled, int(size[0]))
-        return await self.counted(0)
+        if self.survey.shrunk < 1:
+            old = old.times(np.array(self.survey.shrunk))
+        counting = partial(self._strips, outlet, matrix, parent, int(size[0]), old)
+        strips = await counting(filled, 0)
+        if not parent:
+            self.counted = partial(counting, filled if self.survey.is_even else strips.items.counts)
+        return strips
 
     async def _strips(
         self,
         outlet: Outlet,
         matrix: Matrix,
         parent: Solution | None,
-        filled: Counts | None,
         count: int,
+        old: Known,
+        filled: Counts | None,
         share: float,
     ) -> Strips:
         site, job, source = self._site, self._job, self._source
-        self.centred, counted = await self._counted(outlet, matrix, parent, share)
+        self.centred, counted = await self._counted(outlet, matrix, parent, old, filled, share)
         _, about, survey, _ = self.centred
-        support = await rare.support(outlet, job, survey, counted, self.ones, filled)
-        exponent, counts = -math.frexp(survey.row_bound)[1], counted.mass / survey.usual_value
-        known = outlet.site_rows, outlet.entries, exponent, counted.mean, counts
+        support = await site.compute(rare.support, job, counted)
+        exponent = -math.frexp(survey.row_bound)[1]
+        known = outlet.site_rows, outlet.entries, exponent, counted.mean, counted.counts.rows
         columns = await site.compute(Columns.estimated, job.layout, *known)
         rows = await self._rows(columns, bounded.within(about, survey.row_bound), count, None)
         strips = await site.compute(Strips, rows, job, source, outlet, survey, counted, support)
@@ -107,18 +120,23 @@ class BoundedSnapshot(Snapshot):
         return new._replace(shrunk=min(picked / (bound or picked), 1))
 
     async def _counted(
-        self, outlet: Outlet, matrix: Matrix, parent: Solution | None, share: float
+        self,
+        outlet: Outlet,
+        matrix: Matrix,
+        parent: Solution | None,
+        old: Known,
+        filled: Counts | None,
+        share: float,
     ) -> tuple[Centred, Items]:
         """From the parent's centre. It counts again if the mean then makes up most of the rows."""
         site, job, survey = self._site, self._job, self.survey
-        old = await state.known(site, job, self._source, outlet.rows)
-        old = old.times(np.array(survey.shrunk)) if survey.shrunk < 1 else old  # or all would leave
         weakest = min(parent.explained_variance) * survey.shrunk**2 if parent else math.inf
         centre = await site.compute(centre_of, outlet, old.mean, survey)
         for number in range(1, _MOST_COUNTS + 1):
             spent, rows = outlet.planned, await centred(outlet, matrix, survey, centre, weakest)
             about = old._replace(mean=old.mean - centre)
-            counted = await items.counted(outlet, job, rows.counting, about, share)
+            counted = await items.measured(outlet, job, rows.counting, about, share, filled)
+            filled = counted.counts
             centre = await site.compute(centre_of, outlet, counted.mean + centre, survey)
             is_off = np.square(centre - rows.centre).sum() > rows.survey.mean_square / 2
             if not is_off or number == _MOST_COUNTS:
@@ -176,18 +194,28 @@ class BoundedSnapshot(Snapshot):
         summed = total(self._site, f"{kind} {number}", matrix.raw.units, term)
         return (await note(self._site, kind, number, make)).arrays(("f8", count))[0]
 
-    async def _filled(self, outlet: Outlet, ones: Matrix) -> Counts:
+    async def _filled(self, outlet: Outlet, old: Known) -> Counts:
         """From rows of ones, which have a bound of their own."""
+        job, ones = self._job, self.ones
         roots = mapped(1, lambda _, entries: np.sqrt(entries), sizes_of(ones, 2, 3))
         found = await length_histogram(outlet, "entries", ones.raw.units, roots)
         outlet.widen(found.quantile(0.5) ** 2)
-        sums = bounded.item_sums(ones, "fill", (max(picked_bound(outlet, found), 1), 1))
-        return await items.row_counts(outlet, self._job, sums)
+        length = max(picked_bound(outlet, found), math.sqrt(outlet.breadth), 1)
+        sums = bounded.item_sums(ones, "fill", (length, 1))
+        release = Release("fill", sums, counts.usual_exposure(outlet, job))
+        seen = await (await counts.released(outlet, job, release))()
+        return (await counts.followed(outlet, job, release, seen, old.counts))[0]
 
-    async def _idf(self, outlet: Outlet, filled: Counts) -> Array:
-        """The parent's may end early. It is read a strip at a time, as its loadings come too."""
+    async def _parent_idf(self) -> Array | None:
+        """It may end early. It is read a strip at a time, as the loadings come too."""
         source, layout = self._source, self._layout
         strips = range(layout.strips if layout.inherited else 0)
         found = [a for s in strips if (a := (await source.parent(layout.span(s))).idf) is not None]
-        old = np.concatenate(found) if found else None
-        return await self._site.compute(items.idf, filled, outlet.rows, old)
+        return np.concatenate(found) if found else None
+
+    def _reweighed(self, old: Known, idf: Array, rows: int) -> Known:
+        """With tonight's weights in place of the parent's, which had that `idf` and those rows."""
+        assert self._weights is not None
+        before = item_weights(np.nan_to_num(idf).clip(1, 64), rows, self._job.model.weighting)
+        ratios = self._weights[: len(idf)] / before
+        return old.times(np.pad(ratios, (0, len(self._weights) - len(idf)), constant_values=1))

@@ -1,8 +1,10 @@
 """A private job from its first releases on: whether its result may be published, and as what."""
 
+import math
+
 import numpy as np
 
-from farspan.accountant import DELTA, MOST_MU_SQUARED, epsilon_of
+from farspan.accountant import DELTA, epsilon_of
 from farspan.algorithm.privacy import bounded, forecast, quality, rare, schedule, state
 from farspan.algorithm.privacy.far import FarRows, far_rows
 from farspan.algorithm.privacy.snapshot import BoundedSnapshot
@@ -20,6 +22,10 @@ _REMEMBERED = 0.9  # of a parent's cost, so that one night's noise does not rais
 _FEW_ITEMS = 4  # for each direction
 _RECOUNTS = 0.06, 0.4  # of the exposure, for a second count: usually, and if items are that few
 _NAMED = 5  # columns, in a refusal
+_UNSEEN = (
+    "rule out a stronger direction, or a few long rows that are alike",
+    "tell every component's variance from zero",
+)
 
 
 async def solve(snapshot: BoundedSnapshot) -> tuple[Rows, Components]:
@@ -39,16 +45,15 @@ async def solve(snapshot: BoundedSnapshot) -> tuple[Rows, Components]:
     if not (start or counts_again):
         forecast.before_passes(strips)
     centre = snapshot.centred.centre
-    for_far_rows = min(2 * MOST_MU_SQUARED / outlet.breadth, (outlet.most - outlet.usual) / 2)
-    with outlet.keeping(for_far_rows * bool(centre.any())):
+    counts_far_rows = bool(centre.any()) and outlet.most_breadth < math.inf
+    with outlet.keeping((outlet.most - outlet.usual) / 2 * counts_far_rows):
         found = _fitted(strips, await schedule.run(rounds, start))
     w = mapped(k, lambda _, own: own[:, :k], found.w)
-    far = await far_rows(snapshot, strips, w, found.values[:k]) if centre.any() else FarRows()
+    far = await far_rows(snapshot, strips, w, found.values) if centre.any() else FarRows()
     if start:
-        found = _with_parent(found, (await strips.source.parent_solution()).quality.privacy_cost)
-    cost = found.miss + (1 - found.miss) * far.cost
-    most = min(cost + found.unseen, 1)
-    forecast.refuse_if_dear(strips, most, most, _remedy(strips, found, centre * (far.cost > 0)))
+        found = _with_parent(found, start.miss)
+    cost = quality.costs(found, far)[0]
+    forecast.refuse_if_dear(strips, cost, cost, _remedy(strips, found, far, centre))
 
     along_parent = await _along_parent(strips, found) if strips.job.has_parent else None
     privacy = Privacy(
@@ -58,9 +63,10 @@ async def solve(snapshot: BoundedSnapshot) -> tuple[Rows, Components]:
         delta=DELTA,
         mu_squared=outlet.mu_squared,
         mass_noise=float(np.median(strips.items.doubts)) / strips.n,
+        count_noise=float(np.median(strips.items.counts.doubts)) / strips.n,
         distance_bound=strips.survey.row_bound if centre.any() else None,
         centre=[(int(column), float(centre[column])) for column in np.flatnonzero(centre)],
-        has_far_rows=far.are_seen,
+        has_far_rows=far.lost > 0 and not far.possible,
         possible_far_rows=far.possible,
         possible_far_cost=far.possible_cost,
         outside_variance=found.ceiling / ((strips.n - 1) * strips.scale * strips.scale),
@@ -68,7 +74,7 @@ async def solve(snapshot: BoundedSnapshot) -> tuple[Rows, Components]:
     return strips.rows, Components(
         w,
         found.values[:k],
-        quality.stated(strips, found, cost, far.are_seen, centre),
+        quality.stated(strips, found, far, centre),
         trace=quality.total(strips, found)[0],
         spares=state.spares(strips, found.w, privacy.row_bound),
         reliability=await quality.reliability(strips, found),
@@ -93,7 +99,7 @@ def _with_parent(found: schedule.Found, before: float) -> schedule.Found:
 
 def _lacks_items(strips: Strips) -> bool:
     """Whether a first count has shown few items, and noise hides most of the entries."""
-    shown, job = strips.counts.sum(), strips.job
+    shown, job = strips.items.counts.rows[strips.published].sum(), strips.job
     is_few = np.count_nonzero(strips.published) < min(_FEW_ITEMS * strips.m, job.columns / 2)
     return bool(is_few and shown < strips.outlet.entries / 2 and not job.layout.inherited)
 
@@ -101,9 +107,9 @@ def _lacks_items(strips: Strips) -> bool:
 def _fitted(strips: Strips, found: schedule.Found) -> schedule.Found:
     """Noise may have taken the components' values over the total, or out of their order."""
     k, values = strips.k, found.values.copy()
-    over, slack = values[:k].sum() - quality.total(strips, found)[0], values[:k] - found.low
-    if over > 0:
-        values[:k] -= slack * over / max(slack.sum(), over)
+    room, slack = max(quality.total(strips, found)[0] - found.low.sum(), 0), values[:k] - found.low
+    if slack.sum() > room:
+        values[:k] = found.low + slack * (room / slack.sum())
     order = np.argsort(-values[:k], kind="stable")
     whole = np.r_[order, k : found.w.width]
     each = {name: getattr(found, name)[order] for name in ("low", "high")}
@@ -131,22 +137,23 @@ async def _along_parent(strips: Strips, found: schedule.Found) -> Array:
     return np.asarray(np.minimum(most, (squares + 2 * deviation) * cap))
 
 
-def _remedy(strips: Strips, found: schedule.Found, far_from: Array) -> str:
+def _remedy(strips: Strips, found: schedule.Found, far: FarRows, centre: Array) -> str:
     """What makes the job dear, and what may lower its cost."""
     causes = []
-    if len(full := np.flatnonzero(far_from)):
+    if far.cost + far.possible_cost > found.miss / 10:
+        full = np.flatnonzero(centre)
         columns = ", ".join(map(str, full[:_NAMED])) + ", ..." * (len(full) > _NAMED)
         causes.append(
-            "Some rows lie much further from the mean than the rest, and the row bound does not "
-            f"clip them, because columns with large means ({columns}, counted from 0) make every "
-            "row long. Subtract those columns' typical values before loading, or remove such rows"
+            f"{'Noise may hide rows that' if far.possible else 'Some rows'} lie much further from "
+            "the mean than the rest, and the row bound does not clip them, because columns with "
+            f"large means ({columns}, counted from 0) make every row long. Subtract those columns' "
+            "typical values before loading" + ", or remove such rows" * (not far.possible)
         )
-    elif found.unseen > found.miss / 10:
+    elif (unseen := max(found.unseen, found.unbounded)) > found.miss / 10:
         causes.append(
-            f"Of that cost, {found.unseen:.2%} is what the noise may hide: the job had too little "
-            "budget to rule out a stronger direction, or a few long rows that are alike. A smaller "
-            "k, a lower --row-bound, --values log1p or a higher exposure_limit at every site "
-            "lowers that"
+            f"Of that cost, {unseen:.2%} is what the noise may hide: the job had too little "
+            f"budget to {_UNSEEN[unseen > found.unseen]}. A smaller k, a lower --row-bound, "
+            "--values log1p or a higher exposure_limit at every site lowers that"
         )
     else:
         causes.append(forecast.cause(strips))

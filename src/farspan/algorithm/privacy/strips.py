@@ -31,7 +31,9 @@ from farspan.parameters import rows_of
 from farspan.specs import SolverSettings
 
 _SHAPE_SHARES = 0.01, 0.02  # of the usual exposure, in a first job and in a night
-_SURE = 3  # deviations of its mass, from which an item of a large job may cross
+_SURE = 3  # deviations of its count or mass, from which an item of a large job may cross
+_LIKELY = 2  # deviations
+_LIGHTEST = 1 / 64  # of a usual entry's weight: the least that an item's cap follows
 _FAINT = 0.08  # rows for each direction, under which no line of a large job rises above its noise
 _POPULAR = 0.08, 0.5  # the share of items with larger caps, if lines or if whole rows set the noise
 _BROAD = 0.99  # the quantile of the rows that passes should not scale down for their breadth
@@ -52,6 +54,28 @@ class Shape(NamedTuple):
     def least(self) -> float:
         """The least reach that any row counts for."""
         return _LEAST_REACH * self.reach
+
+
+def _relative(weights: Array | None, rows: Array) -> Array:
+    """Over their root mean square among the entries, of which the items have so many `rows`."""
+    if weights is None or not (rows := rows.clip(0)).any():
+        return np.broadcast_to(1.0, len(rows))
+    square = (np.square(weights, dtype=np.float64) * rows).sum() / rows.sum()
+    return np.asarray((weights / math.sqrt(square)).clip(_LIGHTEST), np.float64)
+
+
+def _sizes(items: Items, values: Array) -> Array:
+    """The items' masses over their usual `values`. Counts tell them where noise hides them."""
+    least, most = ((items.mass + each * items.doubts) / values for each in (-_LIKELY, _LIKELY))
+    return np.asarray(items.counts.rows.clip(least, most).clip(0))
+
+
+def _are_large(items: Items, value: float, directions: int) -> Array:
+    """Whether each item's line may rise above the noise of a large job's passes."""
+    counts, faint = items.counts, _FAINT * directions
+    least = np.where(counts.stated, faint / 4, np.maximum(_SURE * counts.doubts, faint))
+    is_heavy = items.mass >= np.maximum(_SURE * items.doubts, faint * value)
+    return np.asarray(is_heavy | (counts.rows >= least))
 
 
 class Strips:
@@ -76,20 +100,23 @@ class Strips:
         self.m = usual.m if job.columns > usual.width else job.columns
         self.site_rows = np.array(outlet.site_rows)
         self._numbers, self._seeds = count(), count(outlet.seed())
-        mass = items.mass.clip(0)
-        faint = _FAINT * self.m * survey.usual_value
-        least = np.where(items.stated, faint / 4, np.maximum(_SURE * items.doubts, faint))
-        crossing = support.shown & ((mass >= least) | job.layout.small)
-        crossing[np.argsort(-mass, kind="stable")[: 4 * self.m]] = True
+        counted, value = items.counts, survey.usual_value
+        weights = _relative(rows.matrix.item_factors, counted.rows * support.shown)
+        sizes = _sizes(items, value * weights)
+        crossing = support.shown & (job.layout.small or _are_large(items, value, self.m))
+        crossing[np.argsort(-sizes, kind="stable")[: 4 * self.m]] = True
         self._places = self._by_strip(np.flatnonzero(crossing))
         self.published = crossing & support.shown
         """Whether each item may have loadings."""
-        self.counts = (mass / survey.usual_value).clip(1) * self.published
-        """About the rows that have each item, or 0 if it is not published."""
-        self.spreads = mass * (survey.usual_value * self.scale * self.scale)
-        share = _POPULAR[outlet.most_breadth < FIRST_BREADTH]
-        popular = max(np.quantile(mass[crossing], 1 - share), _SURE * items.doubts.min())
-        self.scales = np.where(crossing, np.sqrt(np.sqrt((mass / popular).clip(1))), np.inf)
+        self.counts = sizes.clip(1) * self.published
+        """About the rows that each item's mass is worth, or 0 if it is not published."""
+        self.spreads = sizes * np.square(weights * (value * self.scale))
+        is_strict = outlet.most_breadth < FIRST_BREADTH
+        popular = np.quantile(sizes[crossing], 1 - _POPULAR[is_strict])
+        popular = max(popular, _SURE * min(items.doubts.min() / value, counted.doubts.min()))
+        scales = np.sqrt(np.sqrt((sizes / popular).clip(1)))
+        scales *= np.sqrt(weights) if is_strict else weights  # or rare items would set all noise
+        self.scales = np.where(crossing, scales, np.inf)
         self.trace = outlet.entries * (survey.usual_value * self.scale) ** 2 or 1.0
         self.least_value = 1e-12 * self.trace / job.columns
         self.farthest = survey.row_bound * self.scale

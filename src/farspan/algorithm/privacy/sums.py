@@ -28,7 +28,7 @@ PROBES = 24
 SURE = 4.5  # deviations
 _FOR_CAP = 0.1  # of a small sum's exposure, for its histogram
 _FOR_PASS_CAP, _FOR_CENTRING = 0.02, 0.02  # of a pass's
-_BANDS = 0.2, 0.2, 0.5  # of the variances'
+_BANDS = 0.2, 0.2, 0.45, 0.05  # of the variances': for each band, and for the scores' sums
 _NARROW = 1 / 4  # of the length at which rows are clipped: a value that could name its item
 _STANDING = 5  # deviations of a score, which only a row of a trend has
 _MOST_AXES = 12
@@ -101,14 +101,24 @@ class Variances(NamedTuple):
     low: Array
     high: Array
 
+    @property
+    def unbounded(self) -> float:
+        """The share of those that noise leaves without a lower bound."""
+        return float(self.values[self.low <= 0].sum() / (self.values.sum() or 1))
 
-def _variances(seen: Array, noise: Array, rows: float, likely: Array | None) -> Variances:
-    """From each band's squares, sums and number of rows. Infinite `rows` leave out the centring."""
+
+def _variances(
+    seen: Array, noise: Array, rows: float, off_centre: Array, likely: Array | None
+) -> Variances:
+    """From each band's squares, sums and number of rows. Infinite `rows` leave out the centring.
+
+    The error of the released mean adds at most `off_centre` to each direction's squares.
+    """
     edges = [seen.shape[1] // 2, -1]
     squares, sums, counts = np.hsplit(np.cumsum(seen, axis=0), edges)
     margins = np.hsplit(SURE * np.sqrt(np.cumsum(np.square(noise), axis=0)), edges)
     centring = np.square(abs(sums) + margins[1]) / (counts - margins[2]).clip(1e-9)
-    low = (squares - margins[0] - centring * (rows < math.inf)).max(axis=0).clip(0)
+    low = (squares - margins[0] - centring.clip(0, off_centre)).max(axis=0).clip(0)
     high = (squares + margins[0])[-1].clip(low)
     (kept, more, rest), (fine, coarse, loud) = seen[:, : edges[0]], noise[:, : edges[0]]
     kept, rest = kept - np.square(sums[0]) / rows, rest * (rest > SURE * loud)
@@ -342,8 +352,9 @@ class Sums:
             (middle, math.inf, np.full(width, self.longest), math.hypot(1, _ANCHOR, _ANCHOR)),
         ]
         blocks = (mapped(2 * width + 1, partial(band, *each), z, sizes) for each in bands)
-        sums = [self._vectors(block) for block in blocks]
-        totals = await self._outlet.several(
+        whole = mapped(width, lambda _, z: z / self.longest, z)
+        sums = [self._vectors(block) for block in (*blocks, whole)]
+        *totals, shift = await self._outlet.several(
             "variance", [(own, share * exposure) for own, share in zip(sums, _BANDS, strict=True)]
         )
         units = np.array(
@@ -351,7 +362,11 @@ class Sums:
         )
         seen = np.array([total.values[0] for total in totals]) * units
         noise = np.array([[total.deviation] for total in totals]) * units
-        return _variances(seen, noise, strips.n if strips.job.settings.centre else math.inf, likely)
+        rows = strips.n if strips.job.settings.centre else math.inf
+        off_centre = (
+            np.square((abs(shift.values[0]) + SURE * shift.deviation) * self.longest) / rows
+        )
+        return _variances(seen, noise, rows, off_centre, likely)
 
     async def residuals(
         self, z: Block, scale: Array, along: Array, exposure: float

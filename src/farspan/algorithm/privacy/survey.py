@@ -11,6 +11,7 @@ from farspan.algorithm.privacy.histograms import Histogram, histograms
 from farspan.algorithm.privacy.release import Outlet
 from farspan.dataflow.blocks import Block, Deferred, mapped
 
+UNEVEN = 1.3  # the largest value over a usual one, from which masses are poor counts
 _SHARE = 0.005  # of a job's usual exposure, for each histogram
 _OCTAVES = 200  # on either side of 1, within which a bound can be picked
 # A bound leaves so many rows above it, or that share. With fewer, a handful of rows at the bound
@@ -36,6 +37,11 @@ class Survey(NamedTuple):
     mean_square: float  # of a row
     longest: float  # a little over the longest row that shows
     shrunk: float = 1  # the bound over the parent's, if it is lower
+
+    @property
+    def is_even(self) -> bool:
+        """Whether the values are so alike that an item's mass tells its number of rows."""
+        return self.value_bound <= UNEVEN * self.usual_value
 
 
 def sizes_of(matrix: Matrix, first: int, stop: int) -> Block:

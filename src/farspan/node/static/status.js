@@ -226,7 +226,7 @@ function accuracyFacts({ solution: { quality, privacy, secure }, settings, model
   return {
     "variance missed in all, estimated": percent(missed) ?? NOT_MEASURED,
     "lost to privacy, of exact PCA's variance": isPrivate ? `${percent(cost)}, with ${percent(accepted)} accepted` : null,
-    "more that noise may hide": quality.exposure == null ? null : (percent(quality.unseen_cost) ?? NOT_MEASURED),
+    "of that, what noise may hide": quality.exposure == null ? null : (percent(quality.unseen_cost) ?? NOT_MEASURED),
     "sums between sites": secure ? "all masked" : null,
     "row bound": privacy && `${figure(privacy.row_bound)}; about ${percent(privacy.bounded_share)} of rows were scaled down`,
     "far rows that noise may hide": privacy?.possible_far_rows
