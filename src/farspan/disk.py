@@ -69,6 +69,12 @@ def open_reads(folder: Path) -> set[object]:
     return {token for token, path in _reading.copy().items() if folder in path.parents}
 
 
+def is_lost(error: OSError) -> bool:
+    """Whether a file that gives this error is no copy. A shortage says nothing of the file."""
+    shortages = errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.EAGAIN
+    return error.errno not in (*shortages, errno.ENOSPC, errno.EROFS)
+
+
 class Reserve:
     """A file that only holds space, so that a full disk can be given a little room."""
 

@@ -7,6 +7,7 @@ import pytest
 from farspan.errors import BadInput, Unavailable
 from farspan.node import folder
 from farspan.node.folder import LABEL_FILE, SPARE_LABEL_FILE, claimed
+from tests.support.sectors import bad_sectors
 
 
 def test_a_later_release_s_folder_is_left_alone_whatever_its_label_holds(tmp_path):
@@ -45,3 +46,13 @@ def test_a_full_disk_leaves_no_older_spare_that_would_let_its_release_in(tmp_pat
     monkeypatch.setattr(folder, "FORMAT_VERSION", 8)
     with pytest.raises(BadInput, match="has version 10"), claimed(config):
         pass
+
+
+@pytest.mark.parametrize("name", [LABEL_FILE, SPARE_LABEL_FILE])
+def test_a_label_on_a_bad_sector_is_written_again(tmp_path, name):
+    config = SimpleNamespace(data_dir=tmp_path, site="a", node="n0")
+    with claimed(config):
+        (tmp_path / "rows").mkdir()
+    text = (tmp_path / name).read_text()
+    with bad_sectors(tmp_path / name), claimed(config):
+        assert (tmp_path / name).read_text() == text

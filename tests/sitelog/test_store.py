@@ -1,9 +1,11 @@
 """The log's file: what SQLite leaves unsynced, and the many ways in which it reports damage."""
 
+import errno
 import os
 import subprocess
 import sys
 from subprocess import PIPE
+from unittest.mock import patch
 
 import pytest
 
@@ -126,3 +128,11 @@ def test_after_a_scrub_nothing_depends_on_the_journal(store, tmp_path):
         again = LogFile(left / "log.sqlite", "site")
         assert again.load(EMPTY).records == 5 * RECORDS, at
         again.close()
+
+
+def test_a_log_whose_first_sector_is_bad_is_written_afresh(store, tmp_path):
+    with patch("os.pread", side_effect=OSError(errno.EIO, "Input/output error")):
+        with pytest.raises(Vanished, match="cannot be read"):
+            store.scrub(EMPTY)
+        assert store.load(EMPTY).records == []
+    assert (tmp_path / "log.damaged").exists()

@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from farspan.border.lines import first_difference, sound_length
 from farspan.concurrency import wait_at_most
-from farspan.disk import make_folder, sync_path, writing_to
+from farspan.disk import is_lost, make_folder, sync_path, writing_to
 from farspan.errors import Conflict, NotFound, Unavailable
 from farspan.failpoints import failpoint
 from farspan.sitelog.host import Host
@@ -51,6 +51,7 @@ class Segments:
         self._lengths: dict[str, int] = {}
         self._listed: set[str] = set()  # segments whose folder has been synced
         self._damaged: set[str] = set()  # their lengths are those of the sound part
+        self._unreadable: set[str] = set()  # they count as empty, until read or replaced
         self._repaired = False  # since the process started
         host.rpc.serve(APPEND, self._append)
         host.rpc.serve(READ, lambda piece: host.io(self._read, piece))
@@ -117,7 +118,7 @@ class Segments:
         if not copies and not errors:
             raise NotFound(f"site {self._host.config.site} has no ledger segment {segment}")
         for length, cause in errors:
-            if length > max(map(len, copies.values()), default=0):
+            if length > max(map(len, copies.values()), default=-1):
                 raise cause
         while (at := first_difference(copies.values())) is not None:
             read = {node: copy[at] for node, copy in copies.items() if len(copy) > at}
@@ -144,6 +145,11 @@ class Segments:
         segment, path = piece.segment, self._path(piece.segment)
         with self._lock, writing_to(path):
             before = self._length(segment)
+            if segment in self._unreadable:
+                if piece.offset or not piece.lines:
+                    return 0
+                path.replace(path.with_suffix(".damaged"))
+                self._forget(segment)
             try:
                 if length := self._write(piece, before):
                     sync_path(path)
@@ -164,8 +170,24 @@ class Segments:
 
     def _length(self, segment: str) -> int:
         if segment not in self._lengths:
-            self._lengths[segment] = _trim(self._path(segment))
+            try:
+                self._lengths[segment] = _trim(self._path(segment), segment in self._unreadable)
+            except OSError as error:
+                self._note_unreadable(segment, error)
+                return 0
+            self._unreadable.discard(segment)
         return self._lengths[segment]
+
+    def _note_unreadable(self, segment: str, error: OSError) -> None:
+        if not is_lost(error):
+            raise error
+        self._lengths.pop(segment, None)
+        self._unreadable.add(segment)
+
+    def _forget(self, segment: str) -> None:
+        self._lengths.pop(segment, None)
+        for each in (self._listed, self._damaged, self._unreadable):
+            each.discard(segment)
 
     def _write(self, piece: Piece, length: int) -> int:
         if not piece.offset <= length < piece.offset + len(piece.lines):
@@ -183,12 +205,17 @@ class Segments:
     def _read(self, piece: Piece) -> bytes:
         with self._lock:
             length = self._length(piece.segment)
-        if not length:
+        if not length and piece.segment not in self._unreadable:
             raise NotFound(f"node {self._host.config.node} has no ledger segment {piece.segment}")
-        lines = (path := self._path(piece.segment)).read_bytes()[:length]
+        try:
+            lines = (path := self._path(piece.segment)).read_bytes()[:length]
+        except OSError as error:
+            with self._lock:
+                self._note_unreadable(piece.segment, error)
+            lines, length = b"", 0
         if (sound := sound_length(lines)) < length:
             self._distrust(piece.segment, sound)
-        if piece.segment in self._damaged:
+        if piece.segment in self._damaged or not length:
             raise Unavailable(f"{path} of node {self._host.config.node} is damaged")
         return lines[piece.offset :]
 
@@ -199,14 +226,13 @@ class Segments:
             self._damaged.add(segment)
 
     def _list(self) -> dict[str, int]:
-        lengths = {}
-        for segment in {*self._lengths, *(p.stem for p in self._folder.glob(f"*{SUFFIX}"))}:
+        """An unreadable copy is listed, so that a segment which has no other is missed."""
+        lengths, found = {}, {path.stem for path in self._folder.glob(f"*{SUFFIX}")}
+        for segment in {*self._lengths, *self._unreadable, *found}:
             with self._lock:
-                if not self._path(segment).exists():  # an operator removed a damaged copy
-                    self._lengths.pop(segment, None)
-                    self._listed.discard(segment)
-                    self._damaged.discard(segment)
-                elif length := self._length(segment):
+                if segment not in found and not self._path(segment).exists():
+                    self._forget(segment)  # an operator removed a damaged copy
+                elif (length := self._length(segment)) or segment in self._unreadable:
                     lengths[segment] = length
         return lengths
 
@@ -236,14 +262,14 @@ def _longest(heard: dict[str, dict[str, int]]) -> dict[str, tuple[int, str]]:
     return dict(sorted(best.items()))
 
 
-def _trim(path: Path) -> int:
+def _trim(path: Path, read_all: bool = False) -> int:
     """Cut off the half line or the zeros that a crash left, and return the file's length."""
     try:
         file = path.open("r+b")
     except FileNotFoundError:
         return 0
     with file:
-        size = file.seek(0, os.SEEK_END)
+        size = len(file.read()) if read_all else file.seek(0, os.SEEK_END)
         length = _end_of_lines(file, max(0, size - TAIL_BYTES)) or _end_of_lines(file, 0)
         if length < size:
             file.truncate(length)

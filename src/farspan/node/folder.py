@@ -40,7 +40,9 @@ def check_label(config: NodeConfig) -> bool:
     So is none, if there is data: the node would delete what its own log does not name.
     """
     folder = config.data_dir
-    own = None if _has_flipped_bit(config) else _read_label(folder / LABEL_FILE)
+    own = None
+    with suppress(OSError):  # as of a bad sector, for which there is the spare
+        own = None if _has_flipped_bit(config) else _read_label(folder / LABEL_FILE)
     if not (label := own or _read_label(folder / SPARE_LABEL_FILE)):
         if found := [name for name in OWN_FOLDERS if (folder / name).exists()]:
             text = msgspec.json.encode(Label(1, config.site, config.node)).decode()
@@ -62,10 +64,16 @@ def _has_flipped_bit(config: NodeConfig) -> bool:
     folder = config.data_dir
     try:
         own, spare = ((folder / name).read_bytes() for name in (LABEL_FILE, SPARE_LABEL_FILE))
-    except FileNotFoundError:
+    except OSError:
         return False
     flips = (int.from_bytes(own) ^ int.from_bytes(spare)).bit_count()
     return flips == 1 and spare == _label_text(config)
+
+
+def _holds(path: Path, text: bytes) -> bool:
+    with suppress(OSError):
+        return path.read_bytes() == text
+    return False
 
 
 def _label_text(config: NodeConfig) -> bytes:
@@ -118,7 +126,7 @@ def claimed(config: NodeConfig) -> Iterator[None]:
         spare = folder / SPARE_LABEL_FILE
         if not check_label(config):
             write_durably(folder / LABEL_FILE, text)
-        if not spare.exists() or spare.read_bytes() != text:
+        if not _holds(spare, text):
             with suppress(Unavailable, OSError):  # a full disk must not keep the node down
                 spare.unlink(missing_ok=True)  # an older release would trust its own over the label
                 write_durably(spare, text)

@@ -10,7 +10,7 @@ from typing import BinaryIO, TypeVar
 
 import msgspec
 
-from farspan.disk import make_folder, sync_path, writing_to
+from farspan.disk import is_lost, make_folder, sync_path, writing_to
 from farspan.errors import BadInput, Unavailable
 from farspan.failpoints import failpoint
 from farspan.sitelog.journal import Write
@@ -64,7 +64,8 @@ class LogFile:
             if cause := _outside_cause(error):
                 raise Unavailable(f"cannot open the site log {self._path}: {cause}") from error
             logger.error("the site log %s is damaged (%s); copying it afresh", self._path, error)
-            self._set_aside()
+            with writing_to(self._path):
+                self._set_aside()
             return self._read(self._open(), empty)
 
     def write(self, write: Write) -> None:
@@ -206,7 +207,13 @@ class LogFile:
 
 
 def _check_write_version(file: BinaryIO) -> None:
-    if os.pread(file.fileno(), 1, WRITE_VERSION_AT) > bytes([LAST_WRITE_VERSION]):
+    try:
+        version = os.pread(file.fileno(), 1, WRITE_VERSION_AT)
+    except OSError as error:
+        if not is_lost(error):
+            raise
+        raise _Damaged(f"its header cannot be read: {error.strerror}") from error
+    if version > bytes([LAST_WRITE_VERSION]):
         raise _Damaged("its header would make SQLite refuse every write")
 
 
@@ -214,8 +221,11 @@ def _outside_cause(error: Exception) -> str | None:
     """What kept the file from being read, or None if the fault is in its content.
 
     A damaged schema gives SQLite's generic code, and damaged text an error of Python's own.
+    A bad sector is damage too.
     """
     code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR)
+    if code in (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_CORRUPTFS):
+        return None
     if code == sqlite3.SQLITE_BUSY:
         return "another process is using it"
     failed = isinstance(error, sqlite3.OperationalError) and code != sqlite3.SQLITE_ERROR

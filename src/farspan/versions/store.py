@@ -1,4 +1,7 @@
-"""One node's block files. Every read is verified, and a damaged file is deleted on sight."""
+"""One node's block files. Every read is verified, and a damaged file is deleted on sight.
+
+One that the disk cannot read does not count either. But it stays, since the disk may recover.
+"""
 
 import contextlib
 import os
@@ -17,6 +20,7 @@ from numpy.typing import NDArray
 from xxhash import xxh3_128_digest
 
 from farspan.disk import (
+    is_lost,
     reading_from,
     remove_leftovers,
     reserve_of,
@@ -132,7 +136,9 @@ class BlockStore:
         self._written_bytes: Counter[str] = Counter()  # by job
         self._checksums: dict[str, bytes] = {}  # of files that have matched their digest
         self.losses = 0
-        """How many reads found their file missing or damaged."""
+        """How many reads found their file missing, damaged or unreadable."""
+        self.unreadable: set[str] = set()
+        """The files whose last read failed."""
         remove_leftovers(folder)
         self.present = set(self.names())
         """The files that this node should have. Only a read can tell for sure."""
@@ -142,8 +148,13 @@ class BlockStore:
         _rows(np.empty(0, np.int32), np.empty(0, np.int64), 1, 0)
 
     def names(self) -> list[str]:
-        """The files on this node."""
-        return [path.name for path in self._folder.glob(f"*{_SUFFIX}")]
+        """The files on this node. A disk that cannot list them has none."""
+        try:
+            return [path.name for path in self._folder.glob(f"*{_SUFFIX}")]
+        except OSError as error:
+            if not is_lost(error):
+                raise
+            return []
 
     def empty_names(self) -> list[str]:
         """Those of `names` that a power cut has left without their content."""
@@ -154,8 +165,8 @@ class BlockStore:
         return empty
 
     def durable_names(self) -> list[str]:
-        """`names`, to count as copies. A crash or a failed write may have left one unsynced."""
-        if names := self.names():
+        """Those of `names` that count as copies. A crash may have left one unsynced."""
+        if names := [name for name in self.names() if name not in self.unreadable]:
             sync_path(self._folder)
         return names
 
@@ -174,6 +185,7 @@ class BlockStore:
             failpoint("versions.before_write")
             reserve_of(self._folder.parent).spare()
             write_durably(self._path(name), payload)
+            self.unreadable.discard(name)
             self._written_bytes[job_of(name)] += len(payload)
             if staged and self._written_bytes[job_of(name)] > CACHED_JOB_BYTES:
                 with self._path(name).open("rb", buffering=0) as file:
@@ -191,11 +203,19 @@ class BlockStore:
         except FileNotFoundError:
             raise self._lose(name, "is missing") from None
         except OSError as error:
+            if is_lost(error) and name not in self.unreadable:
+                self.unreadable.add(name)
+                self.present.discard(name)
+                self._close(name)
+                self.losses += 1
             raise Unavailable(f"block file {name} cannot be read: {error}") from None
         if (checksum := xxh3_128_digest(payload.data)) != self._checksums.get(name):
             if not name.startswith(digest_of(payload)):
                 raise self._lose(name, "does not match its digest")
             self._checksums[name] = checksum
+        if name in self.unreadable:
+            self.unreadable.discard(name)
+            self.present.add(name)
         return payload
 
     def cached_records(self, wanted: Wanted) -> Found | None:
@@ -229,6 +249,7 @@ class BlockStore:
         self._written_bytes.pop(job_of(name), None)
         self.uncached.discard(name)
         self._path(name).unlink(missing_ok=True)
+        self.unreadable.discard(name)
         self._close(name)
 
     def _path(self, name: str) -> Path:
@@ -249,7 +270,8 @@ class BlockStore:
             self._open.pop(name, None)
 
     def _lose(self, name: str, reason: str) -> Unavailable:
+        self.losses += name not in self.unreadable
+        self.unreadable.add(name)  # if the disk refuses to remove it
         with contextlib.suppress(OSError):
             self.remove(name)
-        self.losses += 1
         return Unavailable(f"block file {name} {reason}")

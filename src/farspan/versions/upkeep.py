@@ -50,6 +50,7 @@ class Upkeep:
         host.log.while_leader("versions.retire", self._retire)
         host.keep_running("versions.tidy", self._tidy)
         host.keep_running("versions.preload", self._preload)
+        host.keep_running("versions.retry_unreadable", self._retry_unreadable)
         host.keep_running("versions.scrub", self._scrub)
 
     def chore(self) -> str | None:
@@ -164,6 +165,17 @@ class Upkeep:
                     done, done_s = situation, time.monotonic()
             await asyncio.sleep(TICK_S)
 
+    async def _retry_unreadable(self) -> None:
+        """Only where no other node has the block, since a bad sector can hold a disk up."""
+        while True:
+            await asyncio.sleep(RETRY_REPAIR_S)
+            live = set(self._host.log.live())
+            for held in self._table.state.every() if self._store.unreadable else ():
+                for name, nodes in zip(held.files(), held.holders, strict=True):
+                    if name in self._store.unreadable and live.isdisjoint(nodes):
+                        with contextlib.suppress(Unavailable):
+                            await self._host.io(self._store.read, name)
+
     async def _check_at_start(self) -> None:
         """Reading a torn block drops it, so that it is copied again before the node is ready."""
         store, every = self._store, self._host.from_copy
@@ -180,10 +192,11 @@ class Upkeep:
         """Report the files that this node has lost, and delete those that nothing needs."""
         node, versions = self._host.config.node, self._table.state.every()
         names = set(await self._host.io(self._store.names))
+        sound = names - self._store.unreadable
         for held in versions:
             pairs = zip(held.files(), held.holders, strict=True)
             await self._place(
-                held, [[n for n in nodes if n != node or name in names] for name, nodes in pairs]
+                held, [[n for n in nodes if n != node or name in sound] for name, nodes in pairs]
             )
         if {job_of(name) for name in names} - self._needed_jobs():
             await self._host.log.sync()  # a file's job is in the log before the file is written

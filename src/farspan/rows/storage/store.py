@@ -1,7 +1,6 @@
 """Immutable files on two or three nodes: writing them, and reading from whichever is up."""
 
 import asyncio
-import errno
 import logging
 import os
 import secrets
@@ -16,7 +15,7 @@ from typing import Annotated
 import numpy as np
 from msgspec import Meta, Struct
 
-from farspan.disk import reading_from, write_durably
+from farspan.disk import is_lost, reading_from, write_durably
 from farspan.errors import Refused, Unavailable
 from farspan.failpoints import failpoint
 from farspan.kernels.jit import frozen
@@ -37,7 +36,6 @@ SLOW_BYTES_PER_S = 10e6
 CALL_TIMEOUT_S = 120.0
 LOOK_TIMEOUT_S = 10.0
 COPIES_A_CALL = 2**14  # that a node is asked to look for
-SHORTAGES = errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.EAGAIN
 
 logger = logging.getLogger(__name__)
 
@@ -314,7 +312,7 @@ class Store:
             with reading_from(path := self.folder / whole.copy):
                 content = np.frombuffer(path.read_bytes(), np.uint8)
         except OSError as error:
-            if error.errno in SHORTAGES:  # which say nothing of the copy
+            if not is_lost(error):
                 raise Unavailable(f"cannot read copy {whole.copy}: {error.strerror}") from error
             return None
         return content if digest_of(content) == whole.digest else None

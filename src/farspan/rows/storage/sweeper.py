@@ -13,7 +13,7 @@ from itertools import islice
 from typing import NamedTuple
 
 from farspan.concurrency import race
-from farspan.disk import sync_path
+from farspan.disk import is_lost, sync_path
 from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows.commands.upkeep import EndEpoch, Mark, Swept
@@ -121,12 +121,21 @@ class Sweeper:
         unconfirmed, named = self._unconfirmed(), self._named | self._named_since
         self._named_since, kept = set(), self.kept()
         spared = kept.copies if kept.entry_index >= self.erased_index() else ()
-        names = await self._host.io(self._list)
+        try:
+            names = await self._host.io(self._list)
+        except OSError as error:
+            if is_lost(error):
+                await self._report(mine, set())
+            raise
         copies = {name for name in names if re.match(COPY_PATTERN, name)}
         unnamed = {copy for copy in copies - mine.keys() if copy not in spared}
         self._named_since |= copies - mine.keys() - unnamed  # they go as soon as the backup ends
         garbage = {copy for copy in unnamed if copy in named or epoch_of(copy) < epoch - 1}
-        await self._host.io(self._delete, garbage, bool(unconfirmed))
+        try:
+            await self._host.io(self._delete, garbage, bool(unconfirmed))
+        except OSError:
+            await self._report(mine, copies)
+            raise
         self._named = set(mine)
         waiting = unnamed - garbage
         # Those from before the start may be of an old disk, or of a past that a restore has ended.
@@ -135,18 +144,11 @@ class Sweeper:
             await store.table.propose(EndEpoch(max(map(epoch_of, self._inherited)) + 1))
             await self._sweep()
             return
-        suspects, store.suspects = store.suspects, set()
-        trusted = {copy: name for copy, name in mine.items() if not self._marked(name)}
-        if lost := {name: copy for copy, name in trusted.items() if copy not in copies}:
-            logger.warning("%d copies of rows are missing from this node's disk", len(lost))
-            await store.table.propose(Mark(node, lost, damaged=True))
+        await self._report(mine, copies)
         if self._lost_at_start is None:
-            await self._check_at_start({copy: trusted[copy] for copy in copies & trusted.keys()})
+            await self._check_at_start({c: n for c, n in mine.items() if not self._marked(n)})
             self._lost_at_start = list(filter(self._marked, mine.values()))
         await self._keep_reserve()
-        for copy in suspects & copies & trusted.keys():
-            await self._verify(mine[copy], copy)
-        await self._verify_if_changed({c: mine[c] for c in copies & mine.keys() - trusted.keys()})
         oldest = min(map(epoch_of, waiting), default=math.inf)
         held_up = any(purge.rewritten_epoch >= oldest for purge in unconfirmed)  # and so are all
         if unconfirmed and not held_up:
@@ -158,14 +160,26 @@ class Sweeper:
         shares_s = (EPOCH_SHARE * purge.within_us / 1e6 for purge in unconfirmed if held_up)
         await self._age(epoch, bool(waiting) or erased, min([self._timing.epoch_s, *shares_s]))
 
+    async def _report(self, mine: dict[str, str], copies: set[str]) -> None:
+        """Tell the log which copies are lost or back. A disk that fails its sweep needs it most."""
+        store, node = self._store, self._host.config.node
+        suspects, store.suspects = store.suspects, set()
+        trusted = {copy: name for copy, name in mine.items() if not self._marked(name)}
+        if lost := {name: copy for copy, name in trusted.items() if copy not in copies}:
+            logger.warning("%d copies of rows are missing from this node's disk", len(lost))
+            await store.table.propose(Mark(node, lost, damaged=True))
+        for copy in suspects & copies & trusted.keys():
+            await self._verify(mine[copy], copy)
+        await self._verify_if_changed({c: mine[c] for c in copies & mine.keys() - trusted.keys()})
+
     async def _check_at_start(self, found: dict[str, str]) -> None:
         """Read those of the wrong size, or all if the folder is a copy."""
         files = self._store.state.files
         sizes = {copy: files[name].size_bytes for copy, name in found.items() if name in files}
 
         def doubtful() -> list[str]:
-            folder, every = self._store.folder, self._host.from_copy
-            return [c for c, size in sizes.items() if every or (folder / c).stat().st_size != size]
+            every = self._host.from_copy
+            return [c for c, size in sizes.items() if every or self._look_at(c)[0] != size]
 
         if self._unchecked is None:
             self._unchecked = await self._host.io(doubtful)
@@ -182,9 +196,12 @@ class Sweeper:
                 await self._verify(name, copy)
         self._rejected = now
 
-    def _look_at(self, copy: str) -> object:
-        found = (self._store.folder / copy).stat()
-        return found.st_ino, found.st_size, found.st_ctime_ns
+    def _look_at(self, copy: str) -> tuple[int, ...]:
+        """Its size, and what else changes if it is put back."""
+        with suppress(OSError):
+            found = (self._store.folder / copy).stat()
+            return found.st_size, found.st_ino, found.st_ctime_ns
+        return (-1,)
 
     async def _keep_reserve(self) -> None:
         """A node that holds no row may still be a keeper, whose log an erasure needs."""
@@ -208,29 +225,34 @@ class Sweeper:
 
     async def _keep_scrubbing(self) -> None:
         """Read every copy now and then, slowly, so that rot is found while the other is good."""
-        timing = self._timing
         while True:
-            await asyncio.sleep(min(timing.scrub_s, timing.scrub_round_s))
-            unread = list(self._mine().items())
-            random.shuffle(unread)  # so that a node that restarts often still covers them all
-            for copy, name in unread:
-                if file := self._store.state.files.get(name):
-                    with suppress(Unavailable):
-                        await self._verify(name, copy)
-                    share_s = timing.scrub_round_s / len(unread)
-                    pause_s = max(share_s, file.size_bytes / SCRUB_BYTES_PER_S)
-                    await asyncio.sleep(min(pause_s, timing.scrub_s))
+            await asyncio.sleep(min(self._timing.scrub_s, self._timing.scrub_round_s))
+            await self._scrub()
 
-    async def _verify(self, name: str, copy: str) -> None:
-        """Read a whole copy, and correct the log's view of it."""
+    async def _scrub(self) -> None:
+        timing = self._timing
+        unread = list(self._mine().items())
+        random.shuffle(unread)  # so that a node that restarts often still covers them all
+        for copy, name in unread:
+            if file := self._store.state.files.get(name):
+                with suppress(Unavailable):
+                    if await self._verify(name, copy):
+                        continue  # the disk may be dying, so the next is read at once
+                share_s = timing.scrub_round_s / len(unread)
+                pause_s = max(share_s, file.size_bytes / SCRUB_BYTES_PER_S)
+                await asyncio.sleep(min(pause_s, timing.scrub_s))
+
+    async def _verify(self, name: str, copy: str) -> bool:
+        """Read a whole copy, correct the log's view of it, and say whether it is damaged."""
         store, node = self._store, self._host.config.node
         file = store.state.files.get(name)
         if file is None or file.copies.get(node) != copy:
-            return
+            return False
         damaged = await self._host.io(store.verified, Whole(copy, file.digest)) is None
         if damaged != (node in file.damaged):
             logger.warning("copy %s of rows is %s", copy, "damaged" if damaged else "back")
             await store.table.propose(Mark(node, {name: copy}, damaged))
+        return damaged
 
     def _marked(self, name: str) -> bool:
         file = self._store.state.files.get(name)
