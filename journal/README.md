@@ -457,6 +457,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [One node's clock placed cutoffs, dated erasures and aged history](bug-one-clock-dates-rows.md)
 - [One site's clocks ended a job, refused a load and made a cut late](bug-one-sites-clocks.md)
 - [A flipped header bit kept a node down, and two hung disks stalled a site](bug-site-log-disks.md)
+- [A copy that the disk could not read still counted](bug-unreadable-copies.md)
 - [A running node did not notice that its site log had left the disk](bug-site-log-removed.md)
 
 </details>
