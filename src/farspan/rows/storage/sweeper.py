@@ -55,7 +55,7 @@ class Sweeper:
         self._lost_at_start: list[str] | None = None  # files; None until the log knows of them
         self._unchecked: list[str] | None = None  # copies to read before that
         self._inherited: set[str] | None = None  # unnamed copies that the first sweep found
-        self._rejected: dict[str, object] = {}  # damaged copies, as they were when last read
+        self._rejected: dict[str, tuple[int, ...]] = {}  # damaged copies, as they were last read
         self.kept: Callable[[], Kept] = Kept
         self._sweeping = asyncio.Lock()
         self._host.rpc.serve(MAKE_ROOM, self._make_room)
