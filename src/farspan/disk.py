@@ -18,6 +18,7 @@ from farspan.failpoints import failpoint, level
 
 TEMP_SUFFIX = ".tmp"
 LEAST_RESERVE_BYTES = 2 * 2**20
+LINKED_FOLDERS = "scratch", "tiles"  # of a data folder, which may lead to a second disk
 
 _making_folders = threading.RLock()
 _released: set[Path] = set()  # folders whose reserve was given up, so that `disk.full` spares them

@@ -118,6 +118,10 @@ class Link:
             problem=None if working else self._dialler.problem,
         )
 
+    def missed_s(self) -> float:
+        """For how long no connection has worked, if one is wanted now."""
+        return monotonic() - self._down_since if self._down_since and self._demand.expected() else 0
+
     def recent_trip_s(self) -> float | None:
         """By the last two pings, where `state` goes by eight. It also asks for another."""
         connections = self._usable()

@@ -37,6 +37,7 @@ from farspan.border.segments import Segments
 from farspan.border.store import Store, hashed
 from farspan.border.streams import READ_BUFFER_BYTES
 from farspan.border.tap import Tap
+from farspan.border.uplink import Uplink
 from farspan.concurrency import Backoff, Wakeup, together
 from farspan.errors import BadInput, FarspanError, Unavailable
 from farspan.plain import packed
@@ -67,6 +68,7 @@ class Border:
         self._tap = Tap(host, self._table)
         self._handlers: dict[str, ServedMethod] = {}
         self._gateway: Gateway | None = None
+        self._uplink = Uplink(host, self._missed_s)
         self._relay = Relay(host, self._ledger)
         self._changed = Wakeup()
         self.serve(PROBE, _probe)
@@ -242,6 +244,10 @@ class Border:
     def _is_member(self, site: str) -> bool:
         return site in self.members()
 
+    def _missed_s(self) -> dict[str, float]:
+        links = self._gateway.links if self._gateway else {}
+        return {site: links[site].missed_s() for site in filter(self._is_member, links)}
+
     def _leading(self) -> Gateway:
         if self._gateway is None:
             raise Unavailable(f"node {self._host.config.node} is not its site's gateway")
@@ -269,8 +275,10 @@ class Border:
         leader = await self._await_gateway(partial(_tell_waiting, transport))
         who = identity.caller(certificate)  # only now is this node sure to know of all revocations
         if (gateway := self._gateway) is None:
+            self._host.spawn(self._uplink.tell_sought(leader, who.site))
             text = f"the gateway is {leader}"
             return web.Response(status=421, text=text, headers={GATEWAY_HEADER: leader})
+        self._uplink.note_admitted(who.site)
         reader = asyncio.StreamReader(READ_BUFFER_BYTES)
         protocol = asyncio.StreamReaderProtocol(reader)
         transport.set_protocol(protocol)

@@ -4,7 +4,7 @@ It has no I/O and no clock. Its driver feeds it messages and elapsed time, calls
 messages to send, and writes what `journal.begin_write` returns.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from random import Random
 from typing import Literal
 
@@ -64,6 +64,7 @@ class Core:
         self.unfit = False  # it cannot do a leader's work
         self.astray = False  # by its clock, other nodes' certificates may not be valid
         self.slow = False  # another keeper would do a leader's work much faster
+        self.better_placed: Set[str] = frozenset()  # keepers that reach more of the other sites
         self._random = random
         self._now_us = now_us
         self._outbox: list[tuple[str, AnyMessage]] = []
@@ -153,11 +154,11 @@ class Core:
         return self._now_s < self._forced_until_s
 
     @property
-    def _reluctant(self) -> bool:
+    def reluctant(self) -> bool:
         roster = self.journal.roster
         outsider = self.node not in roster.keepers or self.node in roster.draining
         impaired = self.unfit or self.astray or self.slow or self.journal.failing
-        return outsider or self.leaving or impaired
+        return outsider or self.leaving or impaired or bool(self.better_placed)
 
     def _send(self, node: str, message: AnyMessage) -> None:
         if node == self.node:
@@ -169,7 +170,7 @@ class Core:
         self._delay_s = max(self._delay_s, min(seconds, MAX_PATIENCE_S / 2))
 
     def _wait_for_leader(self) -> None:
-        share = self._random.uniform(1, 1.3) + self._reluctant
+        share = self._random.uniform(1, 1.3) + self.reluctant
         self._stand_at_s = self._now_s + share * self.patience_s
 
     def _enter(self, term: int) -> None:
@@ -192,7 +193,7 @@ class Core:
             if self.leadership:
                 self.leadership.acknowledge(message, self._now_s)
         elif isinstance(message, TakeOver):
-            if not self._reluctant:
+            if not self.reluctant:
                 self._call_vote(self._new_election(), self.term)
         elif isinstance(message, Append | Install):
             self._follow(message)
@@ -350,13 +351,16 @@ class Core:
             self._stand_at_s = self._now_s
             return
         self._outbox.extend(leadership.messages(self._now_s))
-        if self._reluctant and self.journal.settled:
+        if self.reluctant and self.journal.settled:
             self._hand_over(leadership)
 
     def _hand_over(self, leadership: Leadership) -> None:
         """Take no entries for a moment, and name the first keeper that has them all."""
         if self._now_s >= self._pause_until_s + HAND_OVER_PAUSE_S:
             self._pause_until_s, self._successor = self._now_s + HAND_OVER_PAUSE_S, None
-        if self.handing_over and not self._successor and (nodes := leadership.successors()):
+        nodes = leadership.successors()
+        if self.better_placed:
+            nodes = [node for node in nodes if node in self.better_placed]
+        if self.handing_over and not self._successor and nodes:
             self._successor = self._random.choice(nodes)
             self._send(self._successor, TakeOver(*self._header))

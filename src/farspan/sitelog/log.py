@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator, Set
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
@@ -17,7 +18,7 @@ from farspan.sitelog import restoring
 from farspan.sitelog.api import Member, NodeInfo, Slowness
 from farspan.sitelog.core import FORCE_EXPIRY_S
 from farspan.sitelog.diagnosis import diagnose
-from farspan.sitelog.disk_watch import watch_disk
+from farspan.sitelog.disk_watch import watch_disks
 from farspan.sitelog.machine import ATTEMPTS
 from farspan.sitelog.messages import AddNode, Change, DrainNode, RemoveNode, SetCopies, SetZone
 from farspan.sitelog.quorum import QuorumReads
@@ -62,6 +63,7 @@ class SiteLog:
     ) -> None:
         self._node = config.node
         self._address = config.address
+        self._hung_folder: Path | None = None
         self._zone = config.zones.get(config.node)
         self._data_dir = config.data_dir
         self.info = info
@@ -336,7 +338,8 @@ class SiteLog:
         if self.is_ahead:
             return "most keepers run an earlier release; run `farspan site restart`"
         if self.info.disk_hangs:
-            return f"node {self._node} has a disk that hangs; mend or replace it"
+            folder = self._hung_folder or self._data_dir
+            return f"node {self._node} has a disk that hangs, under {folder}; mend or replace it"
         return diagnose(self._replica.core, self._replica.disk_error)
 
     async def add_node(self, node: str, address: str) -> None:
@@ -362,16 +365,30 @@ class SiteLog:
         self._replica.step_soon()
         await wait_at_most(self.until(lambda: not self.is_leader), HAND_OVER_TIMEOUT_S)
 
+    @property
+    def would_lead(self) -> bool:
+        """Whether this node would take the lead over, and keep it."""
+        return self.caught_up and not self._replica.core.reluctant
+
+    @contextlib.contextmanager
+    def making_way_for(self, keepers: Set[str]) -> Iterator[None]:
+        """Meanwhile, this node passes the lead to one of those."""
+        self._replica.core.better_placed = keepers
+        try:
+            yield
+        finally:
+            self._replica.core.better_placed = frozenset()
+
     def note_clock(self, astray: bool) -> None:
         """A node whose clock keeps it from other sites leads only if no other can."""
         self._replica.core.astray = astray
 
     async def _watch_disk(self) -> None:
-        def declare(hangs: bool) -> None:
-            self.info = replace(self.info, disk_hangs=hangs)
+        def declare(hung: Path | None) -> None:
+            self._hung_folder, self.info = hung, replace(self.info, disk_hangs=hung is not None)
             self._replica.changed.fire()
 
-        await watch_disk(self._data_dir, declare)
+        await watch_disks(self._data_dir, declare)
 
     async def _join(self) -> None:
         """Catch up, then keep this process registered, also after a recovery drops the entry."""
