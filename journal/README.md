@@ -458,6 +458,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [One site's clocks ended a job, refused a load and made a cut late](bug-one-sites-clocks.md)
 - [A flipped header bit kept a node down, and two hung disks stalled a site](bug-site-log-disks.md)
 - [A copy that the disk could not read still counted](bug-unreadable-copies.md)
+- [A second disk that hung stalled every job](bug-hung-second-disk.md)
+- [A leader that had lost its route stopped all jobs](bug-leader-without-an-uplink.md)
 - [A running node did not notice that its site log had left the disk](bug-site-log-removed.md)
 
 </details>
