@@ -5,7 +5,9 @@ import re
 import shutil
 import signal
 import socket
+import tempfile
 from contextlib import ExitStack
+from pathlib import Path
 
 from farspan import Client
 from farspan.client.connection import url
@@ -23,10 +25,11 @@ class OldMachines(ExitStack):
         self._fed, self._site, folder = federation, site, federation.folder
         self._addresses = {node: self._reserve() for node in federation.nodes(site)}
         federation.kill(site)
-        (folder / "old" / site).mkdir(parents=True)
+        self._data = Path(tempfile.mkdtemp(prefix="old-", dir=folder))
+        (self._data / site).mkdir()
         for node in self._addresses:
-            federation.data_dir(site, node).rename(folder / "old" / site / node)
-        self.callback(shutil.rmtree, folder / "old")
+            federation.data_dir(site, node).rename(self._data / site / node)
+        self.callback(shutil.rmtree, self._data)
         self.callback(self._kill)
         self._start(nowhere=self._reserve())
         addresses, profile = json.dumps([*self._addresses.values()]), federation.profile(site)
@@ -49,7 +52,7 @@ class OldMachines(ExitStack):
 
     def _start(self, nowhere: str = "") -> None:
         fed, file = self._fed, self._fed.folder / "old.json"
-        config = json.loads(fed.layout.config_file.read_text()) | {"data_dir": "old"}
+        config = json.loads(fed.layout.config_file.read_text()) | {"data_dir": self._data.name}
         own = config["sites"][self._site]
         own["nodes"] = {node: {"address": address} for node, address in self._addresses.items()}
         for routes in own["routes"].values() if nowhere else ():

@@ -108,8 +108,9 @@ class ChangeMemory:
     def _settled(self, peer: str) -> list[int] | None:
         """None while the other site's list may be the newer one."""
         site, history = self._site, self._site.state.history
-        is_sure = not (history.open_loss() or site.may_be_restored() or peer in site.unchecked_by())
-        return site.state.recovery.settled_ids if history.losses and is_sure else None
+        if not history.losses or history.open_loss() or site.may_be_restored():
+            return None
+        return None if peer in site.unchecked_by() else site.state.recovery.settled_ids
 
     def _sealed_ids(self, _start: object, ids: list[int] | None) -> list[bytes]:
         """The first is empty, so that a list without any id takes the old one's place too."""

@@ -207,7 +207,7 @@ def loads_of(ledger: Ledger, span: Span) -> list[Change]:
     def step(load: Load) -> _Step:
         return _Step(load.time_us, _weight(load), lambda: _of_load(ledger, load, since))
 
-    if not any(load.time_us > span.after_us for load in reversed(ledger.committed.values())):
+    if next(map(by_time, reversed(ledger.committed.values())), 0) <= span.after_us:
         return []
     loads = [load for load in ledger.committed.values() if _changes_rows(load)]
     after_us = max([span.after_us, *(load.time_us for load in loads[-span.most - 1 : -span.most])])

@@ -108,7 +108,8 @@ class Notes:
         return self._secret(), self._site.state.history.heard_from(peer).setbacks
 
     def _ends(self, peer: str) -> dict[str, Any]:
-        return {name: topic.end(peer) for name, topic in self.topics.items()}
+        ends = {end: end(peer) for end in {topic.end for topic in self.topics.values()}}
+        return {name: ends[topic.end] for name, topic in self.topics.items()}
 
     def _news(self, peer: str) -> object:
         ready = self._secret() and self._site.agrees(peer)

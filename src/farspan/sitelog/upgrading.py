@@ -138,11 +138,11 @@ class Upgrading:
 
     async def _verify(self, dumps: Digests) -> None:
         replica, machine, table = self._replica, self._replica.machine, self._table
-        own, voted = await asyncio.to_thread(digests_of, dumps), None
+        own, voted = await asyncio.to_thread(digests_of, dumps), 0
 
         def is_due() -> bool:
             is_over = machine.unverified is not dumps or table.state.agreed is not None
-            return is_over or voted != len(self._voters())
+            return is_over or voted > len(self._voters())
 
         while machine.unverified is dumps and (agreed := table.state.agreed) is None:
             voted = len(self._voters())
