@@ -202,7 +202,8 @@ def ledger(start, scale):
     rig.put(rig.home, users(20_000, 100, 10, 4, 0))
     with rig.step("open loads"):
         for number in range(int(999 * scale)):
-            request = LoadRequest(op="add", content=f"{number:016}", bounds=[0, BUCKETS], columns=0)
+            lines = {"content": f"{number:016}", "bounds": [0, BUCKETS], "columns": 0}
+            request = LoadRequest(id=f"load-{number}", op="add", **lines)
             rig.home.rows.begin_load("d", request)
     with rig.step("quarantines"):
         for number in range(quarantines):
@@ -244,9 +245,9 @@ def commit(start, scale):
     rig, days = start(), 90
     keys, bounds = keys_and_bounds(int(135_000 * scale) // days)
     rig.declare(200, 2, window_days=days)
-    dates = [datetime.now(UTC).date() - timedelta(age) for age in range(days)]
+    dates = [datetime.now(UTC).date() - timedelta(age) for age in range(days)][::-1]
     lines = [DayLines(day=day, content=f"{n:016}", bounds=bounds) for n, day in enumerate(dates)]
-    request = HistoryRequest(id="history", op="add", columns=0, days=lines, first_day=dates[-1])
+    request = HistoryRequest(id="history", op="add", columns=0, days=lines, first_day=dates[0])
     senders = [rig.client() for _ in range(16)]
 
     def send(sender, batches):

@@ -5,13 +5,14 @@ import contextlib
 import logging
 import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
-from time import monotonic
+from time import monotonic, thread_time
 from typing import Any, TypeVar, cast
 
 T = TypeVar("T")
 U = TypeVar("U")
 
 _TURN_S, _PAUSE_S = 0.01, 0.001  # a request takes many turns of the loop, so one would starve it
+_LONG_LOOK_S, _RESTS_A_LOOK, _LONGEST_REST_S = 0.0003, 100, 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -124,8 +125,18 @@ class Wakeup:
         await wait_at_most(self._event.wait(), timeout_s)
 
     async def until(self, condition: Callable[[], object]) -> None:
-        while not condition():
+        """A condition that takes long, as one on a thousand datasets, is looked at less often."""
+        loop, last_s = asyncio.get_running_loop(), 0.0
+        while True:
+            began_s = thread_time()
+            if condition():
+                return
+            took_s = thread_time() - began_s
+            usual_s, last_s = min(took_s, last_s), took_s  # one alone may have had a collection
+            due_s = loop.time() + min(_RESTS_A_LOOK * usual_s, _LONGEST_REST_S)
             await self._event.wait()
+            if usual_s > _LONG_LOOK_S:
+                await asyncio.sleep(due_s - loop.time())
 
 
 class Tasks:

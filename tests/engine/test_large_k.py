@@ -29,6 +29,20 @@ def test_a_usual_k_or_a_narrow_dataset_is_not(k, budget_bytes, columns):
     assert need(k, budget_bytes, columns).fits
 
 
+def test_a_budget_that_fits_a_cold_job_fits_its_warm_successor():
+    def need(warm, budget_bytes):
+        rooms = [Room(1, budget_bytes, 64 * GIB, TB)] * 3
+        return footprint(demand(8000, 240, warm), Size(3000, 120_000, 1), rooms, private=False)
+
+    least_bytes = need(False, GIB).least_budget_bytes
+    assert need(True, least_bytes).fits and need(False, least_bytes).fits
+
+
+def test_a_machine_that_cannot_hold_them_is_refused_whatever_its_budget():
+    rooms = [Room(1, 64 * GIB, GIB, TB)] * 3
+    assert "of memory" in footprint(demand(8000, 800), Size(3000, 120_000, 1), rooms, False).lack
+
+
 def test_a_job_is_as_good_if_its_basis_restarts_every_round(monkeypatch):
     """As that of a large k does."""
     rows, settings = (

@@ -89,6 +89,20 @@ def test_a_job_fits_if_it_does_without_the_fullest_node():
     assert not of_share([server(9 * TB), server(0), server(0)]).fits, "a version has two copies"
 
 
+def test_three_copies_do_not_need_room_on_three_nodes():
+    rooms = [server(TB), server(0), server(TB)]
+    assert footprint(demand(8_000_000, 200), SHARE, rooms, private=False, copies=3).fits
+
+
+@pytest.mark.parametrize("private", [False, True])
+def test_a_tall_job_that_needs_several_times_the_free_disk_is_refused(private):
+    def need(free_bytes):
+        rooms = [Room(1, 400 * 2**20, TB, free_bytes)] * 3
+        return footprint(demand(2000, 32), Size(3_000_000, 18_000_000, 0), rooms, private)
+
+    assert "of free disk space" in need(need(TB).disk_bytes // 2).lack
+
+
 def modelled_and_cached(monkeypatch, recipe, values, value_bytes, policy):
     """Yields the footprint of a cold job and of a warm one, each with the most that it needed."""
     peak_bytes = 0

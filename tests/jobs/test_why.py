@@ -4,6 +4,10 @@ from types import SimpleNamespace
 
 from farspan.jobs.protocol import Inspection, Link
 from farspan.jobs.why import explain
+from farspan.runtime.attempts import _alone_s
+from farspan.runtime.calls import Clock
+from farspan.runtime.order import Progress
+from farspan.specs import RoundTimes
 from tests.jobs.builders import SITES
 
 RUNNING = SimpleNamespace(
@@ -27,6 +31,35 @@ def found(silent=(), **unusual):
 
 def test_a_healthy_job_has_no_findings():
     assert found(a={"waiting_for": {"b": 0.3}}, b={"busy": True, "recent_work_s": 1.5}) == {}
+
+
+def seconds_left(phases, rounds, earlier={}):  # noqa: B006
+    def timeline(seconds):
+        return [RoundTimes(name=name, wall_s=s) for name, s in seconds.items()]
+
+    round = sum(name.startswith("round") for name in phases)
+    progress = Progress(round=round, rounds_estimate=rounds, timeline=timeline(phases))
+    status = SimpleNamespace(**vars(RUNNING) | {"progress": progress})
+    return explain(status, "a", {"a": account("a")}, [], 0, timeline(earlier)).seconds_left
+
+
+def test_the_time_left_goes_by_rounds_and_by_the_last_job_like_it():
+    start = {"snapshot": 500, "moments": 300}
+    assert seconds_left(start | {"round 1": 30}, 4) is None
+    assert seconds_left(start | {"round 1": 100, "round 2": 30}, 4) == 270
+    assert seconds_left(start | {"round 1": 100, "publish": 1}, 4) == 0
+    night = start | {"round 1": 110, "publish": 8}
+    assert seconds_left({"snapshot": 200}, 1, night) == 718
+    assert seconds_left(start | {"round 1": 30}, 1, night) == 88
+    assert seconds_left(start | {"round 1": 50, "round 2": 20}, 2, night) == 38
+
+
+def test_only_a_node_that_computes_while_most_wait_holds_its_site_up():
+    def alone_s(before, *computing):
+        return _alone_s(before, list("abcde"), [Clock(computing=each) for each in computing])
+
+    assert alone_s({}, 1, 1, 1, 0, 0) == alone_s({"a": 9}, 0, 0, 0, 0, 0) == {}
+    assert alone_s({"a": 9, "c": 9}, 2, 1, 0, 0, 0) == {"a": 9.5, "b": 0.5}
 
 
 def test_a_thin_link_is_named_with_its_speed():

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from farspan import concurrency
 from farspan.exposure.books import Books
 from farspan.exposure.ledger import Ledger as Budgets
 from farspan.jobs.service import JobService
@@ -123,3 +124,23 @@ def test_a_small_piece_matches_many_names_as_a_large_one_does(known):
     found = Names(Texts.of(own)).matches(Names(Texts.of(wanted)))
     expected = {at: own.index(name) for at, name in enumerate(wanted) if name in own}
     assert dict(zip(*found, strict=True)) == expected
+
+
+def test_a_condition_that_takes_long_is_not_looked_at_after_every_change(monkeypatch):
+    async def main():
+        def condition():
+            looks.append(changes[0])
+            return changes[0] == 1000
+
+        wakeup = concurrency.Wakeup()
+        waiting = asyncio.create_task(wakeup.until(condition))
+        for _ in range(1000):
+            await asyncio.sleep(0)
+            changes[0] += 1
+            wakeup.fire()
+        await waiting
+
+    looks, changes = [], [0]
+    monkeypatch.setattr(concurrency, "thread_time", lambda: 0.01 * len(looks))
+    asyncio.run(main())
+    assert len(looks) < 20

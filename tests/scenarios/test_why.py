@@ -102,7 +102,7 @@ def test_a_dead_site_but_not_the_nodes_that_wait_for_it(federation, job):
     federation.kill("c")
     time.sleep(4)  # every open task is now older than one that counts as slow
     findings = named(federation, job, "site", ["c"], "down or cut off")
-    assert not [finding for finding in findings if "on one task" in finding["cause"]]
+    assert not [finding for finding in findings if "for its node" in finding["cause"]]
 
 
 def test_an_unsealed_site(federation):

@@ -305,7 +305,7 @@ class Why(Struct, frozen=True, kw_only=True):
     findings: list[Finding]
     stages: dict[str, str]  # what each site is doing
     spent_bytes: int  # by the sites that answered
-    seconds_left: float | None  # extrapolated from the rounds so far
+    seconds_left: float | None  # from the rounds so far, and the last job like it
     deadline_in_s: float
 
 

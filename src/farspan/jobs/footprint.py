@@ -14,7 +14,14 @@ from farspan.kernels.narrow import SLAB
 from farspan.kernels.runs import suits
 from farspan.placement import MIN_COPIES
 from farspan.runtime.estimate import SEARCHED, usual_rounds
-from farspan.runtime.memory import Room, Shape, divide, least_budget_bytes, least_bytes
+from farspan.runtime.memory import (
+    Room,
+    Shape,
+    divide,
+    least_budget_bytes,
+    least_bytes,
+    spared_bytes,
+)
 from farspan.specs import Weighting
 
 _PLACE_BYTES = 1.125  # of an entry of a crowded shard
@@ -51,14 +58,13 @@ class _Dense(NamedTuple):
 # Of a cold job, and of a warm one.
 _OPEN_DENSE = _Dense(28, 20), _Dense(18, 18)
 _DECODED_BYTES = 5, 2.5  # of those for a column: the basis, which is dropped before any is spilled
-_PRIVATE_DENSE = _Dense(48, 20), _Dense(20, 10)
-_PRIVATE_RARE_DENSE = _Dense(48, 12), _Dense(20, 9)  # its rounds leave out the rare items
+_PRIVATE_DENSE = _Dense(56, 20), _Dense(20, 10)
+_PRIVATE_RARE_DENSE = _Dense(56, 12), _Dense(20, 9)  # its rounds leave out the rare items
 _SEARCH_DENSE = _Dense(12, 1)  # for each of a private night's random directions
 _COMMON_PICKS = 100  # for each item, below which many are rare
-# For each component. An open job with few items in use makes no passes, and a private one may leave
-# nearly all items out of them.
-_LEAST_OPEN_DENSE = _Dense(4, 4)
-_LEAST_PRIVATE_DENSE = _Dense(12, 0)
+# At least, for each row and direction: in a small cold job that picks its rounds, and otherwise.
+_LEAST_OPEN_ROW_BYTES, _LEAST_PRIVATE_ROW_BYTES = (20, 10), (40, 20)
+_FEW_COLUMNS = 4  # for each direction. With no more, an open job makes no passes.
 _LEAST_SHARE = 0.8  # of the entries that a rounded sample has shown
 
 
@@ -80,8 +86,8 @@ def footprint(
     """
     roomiest = sorted(rooms, key=lambda room: -room.disk_bytes / room.threads)
     on_all = _tightest(job, size, roomiest, private, copies)
-    fewer = range(len(rooms), copies - 1, -1)
-    tried = (_tightest(job, size, roomiest[:count], private, copies) for count in fewer)
+    fewer = range(len(rooms), min(copies, MIN_COPIES) - 1, -1)
+    tried = (_tightest(job, size, roomiest[:n], private, min(copies, n)) for n in fewer)
     return next((each for each in tried if each.fits), on_all)
 
 
@@ -89,7 +95,8 @@ def _tightest(
     job: Demand, size: Size, rooms: Sequence[Room], private: bool, copies: int
 ) -> Footprint:
     layout = Layout(job.columns, job.k, job.settings, job.k * job.warm)
-    shape, threads = Shape.of(layout, private), sum(room.threads for room in rooms)
+    shard_rows = size.rows // shard_count(size.rows, size.entries, job.columns)
+    shape, threads = Shape.of(layout, private, shard_rows), sum(room.threads for room in rooms)
     least = size._replace(entries=int(_LEAST_SHARE * size.entries))
     common = size.entries >= _COMMON_PICKS * job.columns
     private_dense = _PRIVATE_DENSE if common else _PRIVATE_RARE_DENSE
@@ -99,15 +106,13 @@ def _tightest(
     searched = min(job.columns, SEARCHED) * (private and job.warm)
     dense_bytes += _SEARCH_DENSE.bytes(size.rows, job.columns, searched)
     usual_bytes = tile_bytes + _tally_bytes(layout, size, job.weighting) + dense_bytes
-    least_dense = _LEAST_PRIVATE_DENSE if private else _LEAST_OPEN_DENSE
-    least_dense_bytes = least_dense.bytes(size.rows, job.columns, job.k)
+    least_dense_bytes = _least_dense_bytes(job, layout, size.rows, private)
     least_cached_bytes = int(_LEAST_SHARE * (tile_bytes + least_dense_bytes))
     real = size.value_bytes == FLOAT_BYTES
     build_bytes = BUILD_BYTES_PER_ENTRY if real else _BUILD_BYTES_OF_COUNTS
     shards = shard_count(size.rows, int(size.entries / _LEAST_SHARE), job.columns)  # at most
     shard_bytes = build_bytes * least.entries // shards
-    least_memory_bytes = least_bytes(shape, shard_bytes)
-    fixed_bytes = least_memory_bytes + shape.solver_bytes
+    fixed_bytes = least_bytes(shape, shard_bytes)
     needed_bytes, decoded_bytes = _needed_and_decoded(job, layout, size, private, dense_bytes)
     entry_bytes = usual_bytes - dense_bytes
     least_version_bytes = copies * _LOADING_BYTES * job.columns * job.k // len(rooms)
@@ -120,11 +125,12 @@ def _tightest(
         streamed_bytes = min(max(0, entry_bytes + decoded_bytes - spare_bytes), entry_bytes)
         spill_bytes = (streamed_bytes + max(0, -spare_bytes)) * room.threads // threads
         least_spill_bytes = max(0, least_cached_bytes * room.threads // threads - kept_bytes)
+        least_spill_bytes += spared_bytes(least_spill_bytes)
         memory_bytes = min(fixed_bytes + own_bytes, room.budget_bytes)
         return Footprint(
             memory_bytes=max(memory_bytes, fixed_bytes),
             least_budget_bytes=least_budget_bytes(shape, shard_bytes, room.budget_bytes),
-            least_memory_bytes=least_memory_bytes,
+            least_memory_bytes=fixed_bytes,
             budget_bytes=room.budget_bytes,
             machine_bytes=room.machine_bytes,
             spill_bytes=spill_bytes,
@@ -138,6 +144,17 @@ def _tightest(
         return own.fits, own.free_disk_bytes - own.disk_bytes
 
     return min(map(of_node, rooms), key=margin)
+
+
+def _least_dense_bytes(job: Demand, layout: Layout, rows: int, private: bool) -> int:
+    """Every row has scores in every round. But a private job may leave nearly all items out."""
+    is_brief = job.warm or job.settings.rounds is not None or not layout.small
+    width = min(job.columns, layout.width)
+    if private:
+        return _LEAST_PRIVATE_ROW_BYTES[is_brief] * rows * width
+    if job.columns <= _FEW_COLUMNS * width or layout.textbook:
+        return FLOAT_BYTES * job.k * (rows + job.columns)
+    return _LEAST_OPEN_ROW_BYTES[is_brief] * rows * width + FLOAT_BYTES * job.k * job.columns
 
 
 def _needed_and_decoded(

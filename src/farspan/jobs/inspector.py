@@ -20,6 +20,7 @@ from farspan.jobs.site import SiteServices
 from farspan.jobs.state import Job
 from farspan.jobs.status import status_of
 from farspan.jobs.why import LONG_TRIP_S, STALLED_S, explain
+from farspan.runtime.estimate import last_like
 from farspan.runtime.order import Progress
 
 INSPECT_TIMEOUT_S = 2.5
@@ -60,7 +61,11 @@ class Inspector:
         unreachable = site.unreachable(status.request.without) if peers else {}
         seen[site.name] = replace(own, unreachable=unreachable)
         silent = [peer for peer in peers if peer not in seen]
-        return explain(status, site.name, seen, silent, site.host.now_us())
+        request, parent = status.request, site.state.job(name).definition.parent
+        warm = site.starts_from(request, parent)
+        last = last_like(site.versions.kept(request.model), request.settings, warm)
+        earlier = last.timeline.get(site.name, []) if last else []
+        return explain(status, site.name, seen, silent, site.host.now_us(), earlier)
 
     async def _ask(self, peer: str, name: str) -> Inspection | None:
         """A busy link sends no pings, so its round trip may be out of date. A call is one."""
@@ -96,6 +101,7 @@ class Inspector:
             for node, age_s in progress.waiting_on_nodes.items()
             if node in checkups and not checkups[node].idle
         }
+        alone_s = {node: min(s, progress.alone_s.get(node, 0)) for node, s in tasks.items()}
         nodes = self._troubled_nodes(checkups)
         absent = site.state.job(name).definition.request.without if participant else ()
         trips_s = site.border.recent_trips_s() if participant else {}
@@ -106,7 +112,7 @@ class Inspector:
             recent_work_s=sum(t.compute_s + t.disk_s for t in progress.timeline[-4:]),
             recent_disk_s=sum(t.disk_s for t in progress.timeline[-4:]),
             write_s=own.write_s if own and own.running_share >= STARVED_SHARE else 0.0,
-            findings=[*nodes, *self._findings(site.state.job(name), participant, tasks)]
+            findings=[*nodes, *self._findings(site.state.job(name), participant, alone_s)]
             if participant
             else [],
             waiting_for=participant.waiting_for() if participant else {},
@@ -133,12 +139,12 @@ class Inspector:
     def _findings(
         self, job: Job, participant: Participant, tasks: dict[str, float]
     ) -> Iterator[Finding]:
-        """`tasks` has the age of the oldest task of each node that is at work."""
+        """`tasks` says for how long each node that is at work has held the site up."""
         site, live = self._site.name, self._site.host.log.live()
         stalled = job.outcome or self._site.unreachable()  # its tasks then wait for another site
         for node, age_s in tasks.items():
-            if age_s > SLOW_TASK_S and node in live and len(tasks) < len(live) and not stalled:
-                cause = f"node {node} of site {site} has spent {age_s:.0f} s on one task"
+            if age_s > SLOW_TASK_S and node in live and not stalled:
+                cause = f"site {site} has waited {age_s:.0f} s for its node {node}"
                 yield Finding("node", f"{site}/{node}", cause, "Check its load, memory and disk.")
         own = participant.error(), participant.obstacle, participant.lack_of_memory()
         yield from filter(None, own)

@@ -1,6 +1,7 @@
 """What a job is likely to take: from the last one like it, or else from a sample of the rows."""
 
 import asyncio
+from collections.abc import Iterator
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -17,7 +18,7 @@ from farspan.jobs.protocol import SURVEY, Capacity, Survey
 from farspan.jobs.reach import unless_down
 from farspan.jobs.site import COARSENESS, SiteServices
 from farspan.runtime import popularity
-from farspan.runtime.estimate import Data, Estimate, estimate, most_masked_bytes
+from farspan.runtime.estimate import Data, Estimate, are_alike, estimate, most_masked_bytes
 from farspan.runtime.trace import REPLAY
 from farspan.specs import Forecast, check_secure_sites
 from farspan.versions.api import Manifest
@@ -30,6 +31,10 @@ SAME_SIZE = 1.2  # the factor within which a rounded sample cannot tell two coun
 def _likely(coarse: Capacity) -> Capacity:
     rows, entries = (round(count / COARSENESS) for count in (coarse.rows, coarse.entries))
     return replace(coarse, rows=rows, entries=entries)
+
+
+def _column_bytes(old: Manifest) -> float:
+    return (old.wan_bytes or 0) / old.solution.columns
 
 
 class Sizing:
@@ -105,7 +110,9 @@ class Sizing:
         job = *self._shape(request), request.settings
         most_bytes = max(expected.bytes, estimate(*job).bytes)
         cap_bytes = request.cap_bytes or byte_cap.default_cap(most_bytes, most_masked_bytes(*job))
-        byte_cap.admit(cap_bytes, expected.bytes, len(self._site.sites_of(request)))
+        # The last job's bytes may include relays and retries, and no refused job renews them.
+        past = (round(job[0] * _column_bytes(old)) for old in self._alike(request, expected.warm))
+        byte_cap.admit(cap_bytes, min([expected.bytes, *past]), len(self._site.sites_of(request)))
         return cap_bytes
 
     async def _expect(
@@ -133,45 +140,39 @@ class Sizing:
     def _is_secure(self, sizes: dict[str, Capacity] | None = None) -> bool:
         """Whether any site's policy is, as far as this one has heard."""
         site = self._site
-        known = site.state.capacities | (sizes or {})
-        others = (known[peer].secure for peer in site.peers if peer in known)
+        known = {peer: own.secure for peer, own in (site.state.capacities | (sizes or {})).items()}
+        known |= {peer: view.secure for peer, view in site.state.membership.heard.items()}
+        others = (known.get(peer) for peer in site.peers)
         return site.host.config.policy == "secure" or any(others)
 
     def _precedent(
         self, request: JobRequest, warm: bool, rows: int | None = None
     ) -> Precedent | None:
-        """The newest version here that a job like this one made, among the same sites.
+        """The newest version that is alike. `rows` are those of all sites now, if known."""
+        if not (last := next(self._alike(request, warm), None)):
+            return None
+        phases = last.timeline[self._site.name]
+        wall_s = sum(each.wall_s - each.critical_path_s.get(REPLAY, 0) for each in phases)
+        work_s = max(0.0, wall_s - sum(each.links_s for each in phases))
+        size = last.solution.rows / rows if rows else 1.0
+        size = 1.0 if 1 / SAME_SIZE < size < SAME_SIZE else size
+        rounds = last.solution.rounds
+        return Precedent(last.version, rounds, _column_bytes(last), wall_s, work_s, warm, size)
 
-        `rows` are those of all sites now, if they are known.
-        """
+    def _alike(self, request: JobRequest, warm: bool) -> Iterator[Manifest]:
+        """The versions here that jobs like this one made among the same sites, newest first."""
         site = self._site
-
-        def alike(old: Manifest) -> bool:
-            settings = (
-                replace(s, seed=0, max_privacy_cost=None) for s in (old.settings, request.settings)
-            )
-            return (
-                len(set(settings)) == 1
+        for old in sorted(site.versions.kept(request.model), key=lambda old: -old.version):
+            if (
+                old.wan_bytes
+                and site.name in old.timeline
+                and are_alike(old.settings, request.settings)
                 and (old.warm, sorted(old.cuts)) == (warm, site.sites_of(request))
                 and old.solution.secure == self._is_secure()
                 and old.solution.arithmetic == site.host.log.arithmetic()
                 and (old.solution.quality.exposure is not None or not site.engine.budget.enforced)
-            )
-
-        numbers = (summary.version for summary in site.versions.reads.summaries(request.model))
-        for number in sorted(numbers, reverse=True):
-            last = site.versions.manifest(request.model, number)
-            if last and last.wan_bytes and site.name in last.timeline and alike(last):
-                phases = last.timeline[site.name]
-                wall_s = sum(each.wall_s - each.critical_path_s.get(REPLAY, 0) for each in phases)
-                work_s = max(0.0, wall_s - sum(each.links_s for each in phases))
-                per_column = last.wan_bytes / last.solution.columns
-                size = last.solution.rows / rows if rows else 1.0
-                size = 1.0 if 1 / SAME_SIZE < size < SAME_SIZE else size
-                return Precedent(
-                    last.version, last.solution.rounds, per_column, wall_s, work_s, warm, size
-                )
-        return None
+            ):
+                yield old
 
     async def _survey(self, where: str, survey: Survey) -> Capacity:
         site = self._site

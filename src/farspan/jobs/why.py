@@ -1,13 +1,15 @@
 """Compares the sites' accounts of a job, to say what holds it up. No I/O and no clock."""
 
 import statistics
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from farspan.jobs.api import GOES_ON, Finding, JobStatus, Why
 from farspan.jobs.network import distant
 from farspan.jobs.protocol import Inspection
 from farspan.jobs.state import MAX_RUNNING
 from farspan.jobs.status import OVERDUE_S
+from farspan.runtime.trace import REPLAY
+from farspan.specs import RoundTimes
 
 SLOW_SITE_TIMES = 2.0
 NOTICEABLE_S = 0.2
@@ -16,14 +18,23 @@ SLOW_WRITE_TIMES, SLOW_WRITE_S = 5.0, 0.02  # a write must be longer by both
 LONG_TRIP_S = 1.0
 STALLED_S = 5.0
 
+_ROUND = "round "
 _DISK_ADVICE = "It sets the pace. Look for other load on its disks, or replace them."
 _GRAVEST_FIRST = ("ending", "site", "link", "error", "node", "seal", "cutoff", "bytes", "queue")
 
 
 def explain(
-    status: JobStatus, asker: str, seen: dict[str, Inspection], silent: list[str], now_us: int
+    status: JobStatus,
+    asker: str,
+    seen: dict[str, Inspection],
+    silent: list[str],
+    now_us: int,
+    earlier: Sequence[RoundTimes] = (),
 ) -> Why:
-    """Put together the accounts of the sites that answered `asker`."""
+    """Put together the accounts of the sites that answered `asker`.
+
+    `earlier` are the phases of the last job like this one.
+    """
     findings = [finding for each in seen.values() for finding in each.findings]
     findings += _absences(asker, seen, silent)
     if not status.ended:
@@ -47,7 +58,7 @@ def explain(
         findings=findings,
         stages=dict(sorted(stages.items())),
         spent_bytes=status.wan_bytes or sum(each.sent_bytes for each in seen.values()),
-        seconds_left=_seconds_left(status),
+        seconds_left=_seconds_left(status, earlier),
         deadline_in_s=(status.deadline_us - now_us) / 1e6,
     )
 
@@ -169,11 +180,28 @@ def _awaited_sites(seen: dict[str, Inspection]) -> Iterator[Finding]:
         yield Finding("site", site, cause, "Run `farspan status` there, and see its leader's log.")
 
 
-def _seconds_left(status: JobStatus) -> float | None:
+def _seconds_left(status: JobStatus, earlier: Sequence[RoundTimes]) -> float | None:
+    """Rounds are like this job's last ones, or else like the earlier job's, as all else is."""
     progress = status.progress
-    if status.state != "running" or not progress or not progress.round or not progress.timeline:
+    if status.state != "running" or not progress or not progress.timeline:
         return None
-    round_s = statistics.median(
-        times.wall_s for times in progress.timeline[-4:-1] or progress.timeline
-    )
-    return round_s * max(1, progress.rounds_estimate - progress.round + 1)
+    *over, now = progress.timeline
+    usual_s = {each.name: _without_replay_s(each) for each in earlier}
+    if rounds_s := _rounds_s(over)[-3:] or _rounds_s(earlier):
+        usual_s = {name: s for name, s in usual_s.items() if not name.startswith(_ROUND)}
+        are_over = progress.round and not now.name.startswith(_ROUND)
+        numbers = () if are_over else range(1, progress.rounds_estimate + 1)
+        usual_s |= {f"{_ROUND}{number}": statistics.median(rounds_s) for number in numbers}
+    elif not earlier:
+        return None
+    own_s = max(usual_s.get(now.name, 0) - _without_replay_s(now), 0)
+    begun = {each.name for each in progress.timeline}
+    return own_s + sum(s for name, s in usual_s.items() if name not in begun)
+
+
+def _rounds_s(phases: Sequence[RoundTimes]) -> list[float]:
+    return [_without_replay_s(each) for each in phases if each.name.startswith(_ROUND)]
+
+
+def _without_replay_s(phase: RoundTimes) -> float:
+    return max(phase.wall_s - phase.critical_path_s.get(REPLAY, 0), 0)

@@ -26,7 +26,7 @@ from farspan.rows.commands.datasets import (
     SetApart,
     check_window,
 )
-from farspan.rows.ordering import Hashes, by_hash
+from farspan.rows.ordering import Hashes, by_hash, distinct
 from farspan.rows.segments.segment import digest_of, hash_keys
 from farspan.rows.state import Deletion, File, Ledger, Piece
 from farspan.rows.storage.store import Store
@@ -443,8 +443,7 @@ def _decode(site: str, payload: bytes) -> Declaration:
 
 def _places_of(few: Hashes, many: Hashes) -> NDArray[np.int64]:
     """Where `many` has any of the `few`. Both are sorted."""
-    few = np.delete(few, np.flatnonzero(few[1:] == few[:-1]))
-    stops = many.searchsorted(few, "right")
+    stops = many.searchsorted(few := distinct(few), "right")
     counts = stops - many.searchsorted(few)
     return np.asarray(np.repeat(stops - counts.cumsum(), counts) + np.arange(counts.sum()))
 

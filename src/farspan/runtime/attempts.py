@@ -12,12 +12,12 @@ import msgspec
 from farspan.border.exchange import Exchange
 from farspan.border.messages import MessageName
 from farspan.concurrency import first_of, together
-from farspan.errors import Unavailable
+from farspan.errors import Refused, Unavailable
 from farspan.rows.service import RowService
-from farspan.runtime.calls import BEHIND, OPEN, Assignment
-from farspan.runtime.estimate import usual_rounds
+from farspan.runtime.calls import BEHIND, OPEN, OUTGROWN, Assignment, Clock
 from farspan.runtime.order import Order, Progress
 from farspan.runtime.placement import paces, spare_gateway
+from farspan.runtime.scratch import REST_S
 from farspan.runtime.shares import Shares
 from farspan.runtime.site import NodeSite
 from farspan.runtime.stragglers import Lags, Relief, Stragglers, is_large
@@ -25,7 +25,7 @@ from farspan.runtime.timeline import Timeline
 from farspan.runtime.turns import Turns
 from farspan.sitelog.api import Slowness
 from farspan.sitelog.host import Host
-from farspan.specs import NOISY, Solution
+from farspan.specs import Solution
 from farspan.versions.api import StagedBlock
 
 Program = Callable[[], Awaitable[tuple[Solution, list[bytes]]]]
@@ -34,7 +34,7 @@ Result = tuple[Solution, list[StagedBlock]]
 
 _TICK_S = 0.5
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.05, 2.0
-_OPEN_TIMEOUT_S = 30.0
+_OPEN_TIMEOUT_S, _ASK_TIMEOUT_S = 30.0, 2.0
 _TRIES_FOR_EACH_END = 3  # of a cut. The end that stays may lack rows that only the other has.
 
 logger = logging.getLogger(__name__)
@@ -61,6 +61,7 @@ class Attempts:
         shares: Shares,
         turns: Turns,
         likely_shards: Callable[[], Awaitable[int]],
+        likely_rounds: int,
     ) -> None:
         self._host = host
         self._rows = rows
@@ -71,6 +72,8 @@ class Attempts:
         self._shares = shares
         self._turns = turns
         self._guess_shards = likely_shards
+        self._likely_rounds = likely_rounds
+        self._has_outgrown = False  # every disk of the site
         self._log_index = host.log.applied_index
         self._likely_shards = 0
         self._lags = Lags()
@@ -82,20 +85,45 @@ class Attempts:
     async def run(self, on_progress: Callable[[Progress], None]) -> Result:
         """Try until the job is done or refused."""
         order, pause_s = self._order, _FIRST_PAUSE_S
-        private = order.allowance.usual > 0 or self._host.config.policy in NOISY
-        rounds = usual_rounds(order.settings, order.warm, private, order.secure)
-        timeline = Timeline(self._host.config.site, self._exchange, rounds, on_progress)
+        timeline = Timeline(
+            self._host.config.site, self._exchange, self._likely_rounds, on_progress
+        )
         while True:
             try:
                 return await self._attempt(timeline)
             except Unavailable as error:
-                logger.warning("job %s resumes: %s", order.job, error)
+                logger.warning("job %s resumes: %s", order.job, str(error))  # not its frames
                 timeline.interrupt(str(error))
                 self._turns.give_up(order.job)
             finally:
                 timeline.tick()
             await asyncio.sleep(pause_s)
             pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
+            await self._check_disks()
+
+    async def _check_disks(self) -> None:
+        """A job that has filled every disk gets one more try, with all nodes at once.
+
+        The work of a node that is full moves to the others, so they may only have filled in turn.
+        """
+        host, site = self._host, self._host.config.site
+
+        async def times_filled(node: str) -> int:
+            with contextlib.suppress(Unavailable):
+                return await host.rpc.call(node, OUTGROWN, self._order.job, _ASK_TIMEOUT_S)
+            return 0
+
+        if not await times_filled(host.config.node):
+            return
+        times = min(await together(map(times_filled, host.log.members())))
+        if times and not self._has_outgrown:
+            self._has_outgrown = True
+            await asyncio.sleep(REST_S)
+        elif times > 1:
+            raise Refused(
+                f"the job does not fit site {site}: its scratch files have twice filled the disks "
+                "of all nodes; add nodes, give each more disk space or memory, or lower k"
+            )
 
     async def _attempt(self, timeline: Timeline) -> Result:
         config = self._host.config
@@ -209,6 +237,7 @@ class Attempts:
             if total_s > before_s or any(clock.computing for clock in clocks):
                 self._turns.note_work(job)
             timeline.progress.behind = self._turns.ahead_of(job)
+            progress.alone_s = _alone_s(progress.alone_s, site.nodes, clocks)
             timeline.tick(clocks)
             by_node = zip(site.nodes, clocks, strict=True)
             computed_s = {n: own.compute_s for n, own in by_node if n not in self._relief.slow}
@@ -238,6 +267,12 @@ class Attempts:
             if cause := self._relief.due(*facts, time.monotonic()):
                 raise Unavailable(cause)
             await log.changed(_TICK_S)
+
+
+def _alone_s(before: dict[str, float], nodes: list[str], clocks: list[Clock]) -> dict[str, float]:
+    """A call to a node may be open for long only because that waits for others."""
+    busy = [node for node, clock in zip(nodes, clocks, strict=True) if clock.computing]
+    return {node: before.get(node, 0) + _TICK_S for node in busy if 2 * len(busy) < len(nodes)}
 
 
 def _rounds_left(progress: Progress) -> int:

@@ -71,4 +71,6 @@ BEHIND: Method[None, None] = Method("runtime.behind", None, None)
 """Tells a node that it has fallen behind in a job."""
 KEPT_SHARDS: Method[tuple[str, int], int] = Method("runtime.kept_shards", tuple[str, int], int)
 """How many of a dataset's shards the node has in tiles, if it is divided into so many."""
+OUTGROWN: Method[str, int] = Method("runtime.outgrown", str, int)
+"""How often a job's scratch files, with no other job's, have filled the node's disk."""
 UNREACHED: Method[list[str], list[str]] = Method("runtime.unreached", list[str], list[str])

@@ -4,13 +4,14 @@ from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from farspan.algorithm.layout import Layout, Slope
 from farspan.algorithm.privacy.sample import thinning
 from farspan.arrays import Array
 from farspan.runtime.popularity import Popularity
 from farspan.specs import LONG_ROW, SolverSettings
+from farspan.versions.api import Manifest
 
 _USUAL_PICKS, _USUAL_ROW = 100, 100  # entries in a column and in a row, where no rows were seen
 _FLAT_EVENNESS = 0.9  # of the items, from which the spectrum is taken to be flat
@@ -186,6 +187,17 @@ def usual_rounds(settings: SolverSettings, warm: bool, private: bool, secure: bo
     if settings.method == "textbook":
         return _TEXTBOOK_ROUNDS
     return _SECURE_ROUNDS[warm] if secure else 2 if warm else 4
+
+
+def last_like(kept: list[Manifest], settings: SolverSettings, warm: bool) -> Manifest | None:
+    """The newest of a model's versions that a job like this one made."""
+    alike = (old for old in kept if old.warm == warm and are_alike(old.settings, settings))
+    return max(alike, key=lambda old: old.version, default=None)
+
+
+def are_alike(*settings: SolverSettings) -> bool:
+    """Whether they ask for the same work."""
+    return len({structs.replace(each, seed=0, max_privacy_cost=None) for each in settings}) == 1
 
 
 def most_masked_bytes(columns: int, k: int, sites: int, settings: SolverSettings) -> int:

@@ -1,6 +1,7 @@
 """How a node divides its memory budget among jobs. No choice here can change a job's bits."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import NamedTuple
 
 from farspan.algorithm.layout import Layout
@@ -16,6 +17,8 @@ _STRIP_TASK_ARRAYS = 3  # strip-sized arrays that a task holds, on average
 _TASKS_PER_THREAD = 2  # since half of them wait for other nodes
 _WORK_SHARES = 4  # tasks of two kinds at once, their transfers, and gaps in the heap
 _PRIVATE_BLOCKS = 5  # a private job's matrices take as much as a basis of so many
+_SHARD_BLOCKS = 8, 3  # of a shard's scores, in the largest task of an open and of a private job
+_SPARED_SHARE, _MOST_SPARED_BYTES = 1 / 8, 2**30
 _SOLVER_MARGIN = 1.15
 _ROOM_SHARE = 1 / (_WORK_SHARES + 1)  # of the usable memory, at most, for one of those
 
@@ -32,15 +35,23 @@ class Shape(NamedTuple):
     """What a job's use of memory depends on."""
 
     columns: int
-    strip_bytes: int  # of one strip of the components
+    strip_bytes: int  # of one strip of the components, or of one piece of the scores
     column_bytes: int = _OPEN_COLUMN_BYTES  # of the vectors over all items, which each node has
     solver_bytes: int = 0  # of the matrices that grow with k squared, which cannot go to disk
+    scores_bytes: int = 0  # that one task on a whole shard's scores holds
 
     @staticmethod
-    def of(layout: Layout, private: bool = False) -> "Shape":
+    def of(layout: Layout, private: bool = False, rows: int = 0) -> "Shape":
+        """For shards of so many rows. A budget that fits a cold job must fit its nights too."""
+        layout = replace(layout, inherited=layout.k)
+        line_bytes = min(layout.width, layout.columns) * (8 if layout.textbook else 4)
         strip_bytes = layout.strip_width * layout.width * (8 if layout.textbook else 4)
+        if private:
+            strip_bytes = max(strip_bytes, min(rows, layout.piece_rows) * line_bytes)
         column_bytes = _PRIVATE_COLUMN_BYTES if private else _OPEN_COLUMN_BYTES
-        return Shape(layout.columns, strip_bytes, column_bytes, _solver_bytes(layout, private))
+        solver_bytes = _solver_bytes(layout, private)
+        scores_bytes = _SHARD_BLOCKS[private] * rows * line_bytes
+        return Shape(layout.columns, strip_bytes, column_bytes, solver_bytes, scores_bytes)
 
 
 def _solver_bytes(layout: Layout, private: bool) -> int:
@@ -58,12 +69,16 @@ def _solver_bytes(layout: Layout, private: bool) -> int:
     return int(_SOLVER_MARGIN * 8 * values)
 
 
+def for_jobs(budget_bytes: int, leads: bool) -> int:
+    """The leader keeps some for the messages that it relays."""
+    return budget_bytes - budget_bytes // 16 * leads
+
+
 def least_budget_bytes(job: Shape, shard_bytes: int, budget_bytes: int) -> int:
     """With what cannot go to disk. It is 0 for a modest job if no node could keep the budget."""
-    own_bytes = least_bytes(job, shard_bytes) - _LIBRARY_BYTES + job.solver_bytes
     if budget_bytes < _LEAST_BUDGET_BYTES and job.solver_bytes < _LIBRARY_BYTES:
         return 0
-    return _IDLE_BYTES + own_bytes
+    return least_bytes(job, shard_bytes) - _LIBRARY_BYTES + _IDLE_BYTES
 
 
 class Room(NamedTuple):
@@ -75,10 +90,17 @@ class Room(NamedTuple):
     disk_bytes: int  # free, or taken by scratch files
 
 
+def spared_bytes(files_bytes: int) -> int:
+    """What so much of scratch files leaves free on their disk, for loads and erasures."""
+    return min(int(_SPARED_SHARE * files_bytes), _MOST_SPARED_BYTES)
+
+
 def least_bytes(job: Shape, shard_bytes: int) -> int:
     """A node's memory with one task at a time and nothing cached, whatever its budget."""
-    task_bytes = max(_WORK_SHARES * _STRIP_TASK_ARRAYS * job.strip_bytes, shard_bytes)
-    return _LIBRARY_BYTES + job.column_bytes * job.columns + task_bytes
+    task_bytes = max(
+        _WORK_SHARES * _STRIP_TASK_ARRAYS * job.strip_bytes, shard_bytes, job.scores_bytes
+    )
+    return _LIBRARY_BYTES + job.column_bytes * job.columns + job.solver_bytes + task_bytes
 
 
 def least_share(budget_bytes: int, job: Shape, shard_bytes: int) -> float:
@@ -87,7 +109,8 @@ def least_share(budget_bytes: int, job: Shape, shard_bytes: int) -> float:
     Shards are laid out while no other kind of task runs, and so have two kinds' room.
     """
     room_bytes = _ROOM_SHARE * _spare(budget_bytes, [job])
-    return max(_STRIP_TASK_ARRAYS * job.strip_bytes, shard_bytes / 2) / max(room_bytes, 1)
+    task_bytes = max(_STRIP_TASK_ARRAYS * job.strip_bytes, shard_bytes / 2, job.scores_bytes / 2)
+    return task_bytes / max(room_bytes, 1)
 
 
 def _spare(budget_bytes: int, jobs: Sequence[Shape]) -> int:
@@ -124,5 +147,7 @@ def divide_among(budget_bytes: int, threads: int, jobs: Sequence[Shape]) -> list
         work.append((max(1, min(most_tasks, share // task_bytes)), share))
     if len(jobs) > 1:
         usable = _spare(budget_bytes, jobs)
-    kept_bytes = max(0, usable - _WORK_SHARES * sum(share for _, share in work))
+    work_bytes = _WORK_SHARES * sum(share for _, share in work)
+    largest_bytes = max(job.scores_bytes for job in jobs) + work_bytes // 2  # beside another kind
+    kept_bytes = max(0, usable - max(work_bytes, largest_bytes))
     return [Memory(tasks, 2 * share, kept_bytes) for tasks, share in work]

@@ -57,4 +57,5 @@ class Progress(Struct, kw_only=True):
     working: bool = False  # whether any node was computing at the last look
     behind: list[str] = field(default_factory=list)  # the jobs whose memory it waits for
     waiting_on_nodes: dict[str, float] = field(default_factory=dict)  # oldest task's age, seconds
+    alone_s: dict[str, float] = field(default_factory=dict)  # of computing while most nodes wait
     timeline: list[RoundTimes] = field(default_factory=list)

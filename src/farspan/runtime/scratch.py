@@ -5,6 +5,7 @@ its disk has damaged is simply no longer there. A restarted node has only what w
 """
 
 import asyncio
+import errno
 import logging
 import math
 import os
@@ -27,7 +28,7 @@ from farspan.errors import Unavailable
 from farspan.failpoints import failpoint
 from farspan.runtime.claims import Claims
 from farspan.runtime.footer import read_footer, write_footer
-from farspan.runtime.memory import Memory
+from farspan.runtime.memory import Memory, spared_bytes
 from farspan.runtime.spill import SLICED_BLOCK_BYTES, Damaged, File, Spill
 
 Args = TypeVarTuple("Args")
@@ -38,7 +39,7 @@ SMALL_BYTES = 2**16  # an array of this size is always kept in memory
 _DISK_THREADS = 8
 _LOADED_SHARE = 0.5  # of the limit, up to which values come back from the disk to stay
 _LENT_SHARE = 2 / 3  # of the spare memory, to tasks; the rest is for their results
-_REST_S = 20.0  # a node whose disk failed takes no work for this long
+REST_S = 20.0  # a node whose disk failed takes no work for this long
 _HABIT_S = 600.0  # a disk has failed if it damages a new file within this time of the last
 
 logger = logging.getLogger(__name__)
@@ -114,7 +115,8 @@ class Scratch:
         self.make_room: Callable[[int], None] = lambda _: None  # by dropping so many bytes
         self._reserve = reserve_of(folder.parent)
         self._threads = ThreadPoolExecutor(_DISK_THREADS, "scratch")
-        self._resident_bytes = 0
+        self._resident_bytes = self._disk_bytes = 0
+        self._ran_out = False  # of disk space, since `is_in_the_way` last looked
         self._items: dict[Key, _Item] = {}
         self._resident_bulk: dict[_Item, None] = {}  # the newest last
         self._droppable = {worth: dict[Key, None]() for worth in (Worth.CHEAP, Worth.COSTLY)}
@@ -281,6 +283,7 @@ class Scratch:
 
     def _count(self, item: _Item, sign: int) -> None:
         self._resident_bytes += sign * item.memory_bytes
+        self._disk_bytes += sign * (item.written.file.size_bytes if item.written else 0)
         self._bulk_on_disk += sign * (item.bulk and item.resident is None)
         if item.bulk and any(map(_is_large, item.resident or ())):
             self._movable_bytes += sign * bytes_of(item.arrays)
@@ -318,12 +321,16 @@ class Scratch:
             failpoint("engine.spill")
             return self._write(arrays, bulk)
         except OSError as error:
+            self._ran_out |= error.errno == errno.ENOSPC
             self.rest(reason := f"cannot write job scratch: {error.strerror}")
             self.release()
             raise Unavailable(reason) from error
 
     def _write(self, arrays: Arrays, bulk: bool) -> _Written:
         self._reserve.spare()
+        size_bytes = bytes_of(arrays)
+        if self.files.disk()[1] - size_bytes < spared_bytes(self._disk_bytes + size_bytes):
+            raise OSError(errno.ENOSPC, "No space left on device, but for loads and erasures")
         file = self.files.create(named=bulk and self._lasting is not None)
         on_disk = self.files.write(list(filter(_is_large, arrays)), SLICED_BLOCK_BYTES, file)
         # A small array is copied, since it may be a view of a large one.
@@ -369,9 +376,37 @@ class Scratch:
 
     def disk_bytes(self) -> int:
         """Of all values' files."""
+        return self._disk_bytes
+
+    def is_in_the_way(self) -> bool:
+        """Whether its files have filled their disk, or others have taken half of what they left."""
+        ran_out, self._ran_out = self._ran_out, False
+        return bool(self._disk_bytes) and (
+            ran_out or 2 * self.files.disk()[1] < spared_bytes(self._disk_bytes)
+        )
+
+    def has_files_of(self, job: str) -> bool:
         with self._lock:
-            items = self._items.values()
-            return sum(item.written.file.size_bytes for item in items if item.written)
+            return any(key.job == job and item.written for key, item in self._items.items())
+
+    def is_over(self, limit_bytes: int) -> bool:
+        """Whether the values in memory pass the limit."""
+        return self._resident_bytes > limit_bytes
+
+    def shrink(self, limit_bytes: int) -> None:
+        """Give back memory that was in the limit when values came. The least worth goes first."""
+        while self._resident_bytes > limit_bytes and (
+            self._shed(Worth.CHEAP, Worth.DENSE)
+            or self._evict_bulk()
+            or self._shed(Worth.COSTLY, Worth.DENSE)
+        ):
+            pass
+        with self._lock:
+            oldest_first = list(self._items.values()) * (self._resident_bytes > limit_bytes)
+        for item in oldest_first:
+            arrays = () if item.dropped or item.worth is not Worth.DENSE else item.resident or ()
+            if self._resident_bytes > limit_bytes and any(map(_is_large, arrays)):
+                self._change(item, None, self._spilled(arrays, bulk=False))
 
     def move(self, key: Key, new: Key) -> bool:
         """Give a value another key, if it is here."""
@@ -408,7 +443,7 @@ class Scratch:
 
     def check(self) -> None:
         """Raise if the disk has failed lately."""
-        if self._failure and time.monotonic() < self._failure[0] + _REST_S:
+        if self._failure and time.monotonic() < self._failure[0] + REST_S:
             raise Unavailable(self._failure[1])
 
     def release(self) -> None:

@@ -3,10 +3,11 @@
 import asyncio
 import contextlib
 import gc
+from collections import Counter
 from collections.abc import Callable, Collection, Coroutine
 from functools import partial
 from typing import Any, NoReturn
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, ref
 
 import msgspec
 
@@ -22,18 +23,21 @@ from farspan.heap import keep_large_arrays, release_above, release_freed_memory
 from farspan.kernels.device import Device
 from farspan.rows.service import RowService
 from farspan.runtime.attempts import Attempts, Result
-from farspan.runtime.calls import CALL, OPEN, Assignment, Call, Reply
+from farspan.runtime.calls import CALL, OPEN, OUTGROWN, Assignment, Call, Reply
+from farspan.runtime.estimate import Data, estimate, last_like, usual_rounds
 from farspan.runtime.lasting import JobTiles, TileCache
 from farspan.runtime.memory import (
     CODE_BYTES,
     Shape,
     divide,
     divide_among,
+    for_jobs,
     has_room_for_gaps,
     least_share,
 )
 from farspan.runtime.order import Order, Progress
 from farspan.runtime.pace import PaceWatch
+from farspan.runtime.popularity import Popularity
 from farspan.runtime.rooms import serve_room
 from farspan.runtime.scratch import NO_JOB, Key, Scratch
 from farspan.runtime.secret import Secret
@@ -48,7 +52,8 @@ from farspan.specs import NOISY, Solution
 from farspan.versions.service import VersionService
 
 _SETTLE_S = 5.0
-_ROOM_TIMEOUT_S = 2.0
+_DISK_LOOK_S = 0.5
+_FIRST_COLLECTION_S, _COLLECTIONS = 0.05, 10  # each waits twice as long
 _TRIM_EVERY_S, _TRIM_SHARE = 0.2, 0.9  # of the memory budget
 
 
@@ -78,13 +83,18 @@ class Engine:
         self.pace = PaceWatch(host, self._replay_s)
         host.keep_running("runtime.watch_pace", self.pace.run)
         host.keep_running("runtime.trim_heap", self._trim_heap)
+        host.keep_running("runtime.shrink_cache", self._shrink_cache)
+        host.keep_running("runtime.spare_disk", self._spare_disk)
         self.budget = Budget(host, rows)
         self.taken_bytes: Callable[[], int] = lambda: 0
         """Of the node's memory budget, by what stays beside a job."""
         self._sites: dict[str, NodeSite] = {}
-        self._working: dict[NodeSite, tuple[int, Shape]] = {}  # with the budget that each may use
+        self._working: dict[NodeSite, Shape] = {}
+        self._kept_bytes = 0  # that those leave to the cache
         self._worked = WeakKeyDictionary[NodeSite, Shape]()
         self._uncollected: list[Shape] = []  # of ended jobs, whose matrices lie in reference cycles
+        self._outgrown = Counter[str]()
+        host.rpc.serve(OUTGROWN, self._times_outgrown)
         host.rpc.serve(OPEN, self._open)
         host.rpc.serve(CALL, self._serve)
         serve_room(host, self.scratch)
@@ -105,21 +115,39 @@ class Engine:
             self._shares,
             self._turns,
             shards,
+            self._likely_rounds(order),
         )
         rows, entries = self._rows.size_bound(order.cut)
         shard_bytes = BUILD_BYTES_PER_ENTRY * entries // shard_count(rows, entries, order.columns)
-        need = least_share(self._budget_bytes(leads=True), self._shape(order), shard_bytes)
+        need = least_share(
+            self._budget_bytes(leads=True), self._shape(order, rows, entries), shard_bytes
+        )
         with self._turns.entered(order.job, order.submitted_us, need):
             return await attempts.run(on_progress)
 
-    def _budget_bytes(self, leads: bool) -> int:
-        """What jobs may use. The leader keeps some for the messages that it relays."""
-        memory_bytes = self._host.config.memory_bytes
-        return memory_bytes - memory_bytes // 16 * leads - self.taken_bytes()
+    def _likely_rounds(self, order: Order) -> int:
+        """Those of the last job like it, or else as in a plan, if all sites are like this one."""
+        if last := last_like(self._versions.kept(order.model.name), order.settings, order.warm):
+            return last.solution.rounds
+        if not self._is_private(order):
+            return usual_rounds(order.settings, order.warm, False, order.secure)
+        sites, (rows, entries) = len(order.sites), self._rows.size_bound(order.cut)
+        data = Data(sites * rows + 1, sites * entries + 1, Popularity.equal(order.columns), sites)
+        return estimate(
+            order.columns, order.model.k, sites, order.settings, order.warm, data
+        ).rounds
 
-    def _shape(self, order: Order) -> Shape:
+    def _is_private(self, order: Order) -> bool:
+        return order.allowance.usual > 0 or self._host.config.policy in NOISY
+
+    def _budget_bytes(self, leads: bool) -> int:
+        """What jobs may use."""
+        return for_jobs(self._host.config.memory_bytes, leads) - self.taken_bytes()
+
+    def _shape(self, order: Order, rows: int, entries: int) -> Shape:
         layout = Layout(order.columns, order.model.k, order.settings, order.model.k * order.warm)
-        return Shape.of(layout, order.allowance.usual > 0 or self._host.config.policy in NOISY)
+        shard_rows = rows // shard_count(rows, entries, order.columns)
+        return Shape.of(layout, self._is_private(order), shard_rows)
 
     def is_busy(self) -> bool:
         """Whether this node has a job that has yet to end."""
@@ -127,6 +155,7 @@ class Engine:
 
     def keep_only(self, jobs: Collection[str]) -> None:
         """Forget all other jobs."""
+        self._outgrown = Counter({job: n for job, n in self._outgrown.items() if job in jobs})
         if ended := self._sites.keys() - set(jobs):
             self._close(ended)
             self._host.spawn(self._clean_up())
@@ -200,8 +229,8 @@ class Engine:
             all_decide=order.all_decide,
             secure=order.secure,
         )
-        budget_bytes, shape = self._budget_bytes(leads=exchange is not None), self._shape(order)
-        memory = divide(budget_bytes, config.threads, shape)
+        shape = self._shape(order, *assignment.size_bound)
+        memory = divide(self._budget_bytes(exchange is not None), config.threads, shape)
         site = NodeSite(
             self._host,
             self.scratch,
@@ -225,13 +254,14 @@ class Engine:
                 order.absent,
             )
         if order.job in self._sites:
-            self._sites[order.job].close()
+            (earlier := self._sites[order.job]).close()
+            if earlier in self._worked:
+                self._host.spawn(self._free(ref(earlier)))
         self._sites[order.job] = site
         tiles = JobTiles(self.tiles, site, job.layout.strip_width)
 
         async def program() -> tuple[Solution, list[bytes]]:
-            self._working[site] = budget_bytes, shape
-            self._worked[site] = self._working[site][1]
+            self._working[site] = self._worked[site] = shape
             self._share_memory()
             try:
                 solving = solve(site, job, source, tiles)
@@ -242,13 +272,51 @@ class Engine:
 
         return site, program
 
+    async def _free(self, ended: Callable[[], NodeSite | None]) -> None:
+        """A failed attempt's arrays lie in cycles with its error, and its threads may still run."""
+        for tries in range(_COLLECTIONS):
+            await asyncio.sleep(_FIRST_COLLECTION_S * 2**tries)
+            if not ended():
+                return
+            gc.collect()
+            await self._host.io(release_freed_memory)
+
     def _share_memory(self) -> None:
-        if self._working:
-            budgets, shapes = zip(*self._working.values(), strict=True)
-            parts = divide_among(min(budgets), self._host.config.threads, shapes)
+        if shapes := list(self._working.values()):
+            budget_bytes = self._budget_bytes(any(site.leads for site in self._working))
+            parts = divide_among(budget_bytes, self._host.config.threads, shapes)
             for site, memory in zip(self._working, parts, strict=True):
                 site.resize(memory)
-            keep_large_arrays(has_room_for_gaps(min(budgets), shapes))
+            self._kept_bytes = parts[0].kept_bytes
+            keep_large_arrays(has_room_for_gaps(budget_bytes, shapes))
+
+    async def _shrink_cache(self) -> NoReturn:
+        """The cache's share falls when another job begins, or a version is loaded for scoring."""
+        while True:
+            await asyncio.sleep(_TRIM_EVERY_S)
+            self._share_memory()
+            if self._working and self.scratch.is_over(self._kept_bytes):
+                with contextlib.suppress(Unavailable):
+                    self.scratch.check()
+                    await self.scratch.on_thread(self.scratch.shrink, self._kept_bytes)
+
+    async def _spare_disk(self) -> NoReturn:
+        """A job that has no room to go on gives its files back, so that the site takes rows."""
+        scratch = self.scratch
+        while True:
+            await asyncio.sleep(_DISK_LOOK_S)
+            is_short = self.is_busy() and await self._host.io(scratch.is_in_the_way)
+            if is_short and (jobs := list(filter(scratch.has_files_of, self._sites))):
+                node = self._host.config.node
+                scratch.rest(reason := f"node {node} has no disk space left for job scratch")
+                self._outgrown[jobs[0]] += len(jobs) == 1
+                for job in jobs:
+                    self._sites[job].close(Unavailable(reason))
+                self._close(jobs)
+                await self._clean_up()
+
+    async def _times_outgrown(self, job: str) -> int:
+        return self._outgrown[job]
 
     async def _trim_heap(self) -> NoReturn:
         """Large arrays leave gaps that later ones may not fit, and those count as memory too."""

@@ -199,7 +199,7 @@ class Cache:
         self._host, self._reads = host, reads
         self._loads: dict[tuple[str, ...], asyncio.Task[Items]] = {}
         self._used_s: dict[tuple[str, ...], float] = {}
-        self._loading = asyncio.Lock()
+        self._loading, self._coming_bytes = asyncio.Lock(), 0
         host.keep_running("scores.forget", self._forget_idle)
 
     async def get(self, held: Held, k: int | None = None) -> Items:
@@ -213,16 +213,20 @@ class Cache:
         return await asyncio.shield(self._loads[key])
 
     def size_bytes(self) -> int:
-        """What a job that starts now must leave to it."""
+        """What jobs must leave to it."""
         kept_bytes = sum(self._loads[key].result().size_bytes for key in self._loaded())
-        return min(kept_bytes, self._host.config.memory_bytes // KEPT_SHARE)
+        return min(kept_bytes + self._coming_bytes, self._host.config.memory_bytes // KEPT_SHARE)
 
     async def _load(self, key: tuple[str, ...], held: Held, k: int) -> Items:
         items = Items(self._host, self._reads, held, k)
         try:
             async with self._loading:
-                self._make_room(items.bytes_with(items.width))
-                await items.load()
+                self._coming_bytes = items.bytes_with(items.width)
+                self._make_room(self._coming_bytes)
+                try:
+                    await items.load()
+                finally:
+                    self._coming_bytes = 0
         except BaseException:
             self._drop(key)
             raise

@@ -77,6 +77,7 @@ class Host:
         self.clock = SiteClock(config.node, rpc, self.log.live, lambda: self.now_us(), self.steady)
         api.clock_is_astray = self.clock.is_astray
         self._compute = Threads(config.threads, "compute")
+        self._intake = Threads(config.threads, "intake")
         self._io = Threads(IO_THREADS, "io")
         self._tasks = Tasks()
         self.effort = Effort()
@@ -97,7 +98,7 @@ class Host:
         """End background tasks and the log. For a planned stop, call `log.hand_over` first."""
         self._tasks.cancel()
         await asyncio.gather(self.log.stop(), self._tasks.ended(), return_exceptions=True)
-        for pool in (self._compute, self._io):
+        for pool in (self._compute, self._intake, self._io):
             pool.close()
 
     async def compute(self, fn: Callable[[*Args], Result], *args: *Args) -> Result:
@@ -113,6 +114,10 @@ class Host:
             effort.cpu_s += cpu_s
             effort.wall_s += wall_s
         return result, cpu_s, wall_s
+
+    async def take_in(self, fn: Callable[[*Args], Result], *args: *Args) -> Result:
+        """Run array work on a client's rows. One of a job's tasks can take a minute."""
+        return await self._intake.run(fn, *args)
 
     async def io(self, fn: Callable[[*Args], Result], *args: *Args) -> Result:
         """Run blocking disk work, without queueing behind array work."""

@@ -8,6 +8,7 @@ from farspan.rows import holders
 from farspan.rows.api import Dataset
 from farspan.rows.commands.base import Change, add_file, check_fresh
 from farspan.rows.legacy.erasures import remains_of
+from farspan.rows.ordering import distinct
 from farspan.rows.state import Deletion, File, Ledger, Piece, Remains, State
 from farspan.rows.table import lone_items
 from farspan.sitelog.table import Entry
@@ -171,7 +172,8 @@ class Offer(Change):
     def apply(self, state: State, entry: Entry) -> None:
         (ledger := state.ledger(self.dataset)).check_generation(self.generation)
         old, new = np.frombuffer(ledger.offered, "<i4"), np.frombuffer(self.numbers, "<i4")
-        ledger.offered = (np.setdiff1d(old, new) if self.taken else np.union1d(old, new)).tobytes()
+        offered = old[~np.isin(old, new)] if self.taken else distinct(np.append(old, new))
+        ledger.offered = offered.tobytes()
         ledger.offered_columns = max(ledger.offered_columns, self.columns)
 
 

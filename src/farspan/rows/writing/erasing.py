@@ -18,6 +18,7 @@ from farspan.rows.batch import Batch
 from farspan.rows.commands.erasing import Erase, Keys
 from farspan.rows.commands.loads import StageBatch
 from farspan.rows.legacy.upgrade import id_for_repeat
+from farspan.rows.ordering import distinct
 from farspan.rows.reading.shards import Shards, split, stored_bytes
 from farspan.rows.segments import segment
 from farspan.rows.segments.records import SLOTS
@@ -131,8 +132,9 @@ class Erasing:
 
     async def _count_once(self, dataset: str, hashes: Hashes) -> int:
         """It looks through all files only once, since a site may have very many."""
+        slots = await self._host.io(lambda: distinct(hashes >> np.uint64(32)).tolist())
         state, now = self._store.state, Cut(dataset, 0, FOREVER_US, 0)
-        ledger, slots = state.ledger(dataset), np.unique(hashes >> np.uint64(32)).tolist()
+        ledger = state.ledger(dataset)
         full_loads, retired = list(ledger.full_loads), list(ledger.retired)
         files = {
             file: copy(part)
@@ -169,7 +171,7 @@ class Erasing:
 
 
 def hashes_of(batch: Batch) -> Hashes:
-    return np.unique(segment.hash_keys(batch.keys))
+    return distinct(segment.hash_keys(batch.keys))
 
 
 def keys_of(hashes: Hashes, bars: Sequence[Bar] | Bars, from_day: date | None) -> Keys:
@@ -181,6 +183,6 @@ def keys_of(hashes: Hashes, bars: Sequence[Bar] | Bars, from_day: date | None) -
     new = (
         erasures.barred(marks, bars, None) if from_day else ~erasures.barred(marks, bars, date.max)
     )
-    digest = erasures.digest_of(np.unique(marks), from_day)
+    digest = erasures.digest_of(distinct(marks), from_day)
     buckets = Keys.listed(segment.buckets_of(hashes[new]))
-    return Keys(len(hashes), digest, erasures.packed(np.unique(marks[new])), buckets)
+    return Keys(len(hashes), digest, erasures.packed(distinct(marks[new])), buckets)

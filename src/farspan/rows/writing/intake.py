@@ -164,7 +164,7 @@ class Intake:
         settles: bool = True,
     ) -> tuple[segment.Built, str]:
         spare_bytes = self._host.config.memory_bytes // ROW_IN_MEMORY_BUDGET
-        built = await self._host.compute(
+        built = await self._host.take_in(
             segment.from_batch, batch, version, spare_bytes, buckets, settles
         )
         return built, await self._host.io(segment.digest_of, built.content)
