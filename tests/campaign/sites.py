@@ -97,26 +97,9 @@ class Sites:
         self.commit()
         away, home = self.chance.choice(self.fed.sites[1:]), self._client(self.home)
 
-        def cut_off() -> None:
-            insist("an idle model", lambda: all(job.final for job in home.jobs.jobs()))
-            self.fed.cut(away)
-
-        def deletion() -> str:
-            """A job holds its model for one round trip after it is final, which the cut may hit."""
-            try:
-                home.jobs.delete_model("m")
-            except NotReady as error:
-                if "has yet to reach every site" in str(error):
-                    return "held"
-                raise
-            return "done"
-
-        cut_off()
-        if insist("the model's deletion", deletion) == "held":
-            self.fed.heal()
-            self.commit()
-            cut_off()
-            insist("the model's deletion", lambda: deletion() == "done")
+        insist("an idle model", lambda: all(job.final for job in home.jobs.jobs()))
+        self.fed.cut(away)
+        insist("the model's deletion", lambda: home.jobs.delete_model("m") is not None)
         with suppress(NotReady):
             home.rows.delete_dataset("d")
             self.findings.append(f"dataset d was deleted while site {away} was cut off")

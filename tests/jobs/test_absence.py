@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+from functools import partial
 from unittest import mock
 
 import pytest
 
 from farspan.border.service import Border
+from farspan.cli.sites import consent as consent_command
 from farspan.client.jobs import JobsClient
 from farspan.client.nights import NightRun
 from farspan.errors import BadInput, Forbidden, NotReady, Refused, Unavailable
@@ -291,6 +293,10 @@ async def test_no_job_lacks_a_site_while_any_site_is_secure(stage):
     for node in stage.cluster["a"].nodes:
         await stage.cluster["a"].start(node, policy="secure")
     await eventually(lambda: all(stage.table(s).membership.heard["a"].secure for s in "bc"))
+    command = partial(consent_command, ["c"], profile=stage.cluster["b"].connect().profile)
+    with pytest.raises(Refused, match='site a has the policy "secure"'):
+        await asyncio.to_thread(command)
+    assert not stage.table("b").absence_consents
     for absent, present in "cb", "ab":
         await consent(stage, absent)
         with pytest.raises(Refused, match=r'site a has the policy "secure".*own sums'):

@@ -9,9 +9,11 @@ import pytest
 from farspan.config import Limits
 from farspan.errors import NotReady, Refused, Unavailable
 from farspan.jobs import repair, state, transitions
-from farspan.jobs.api import JobRequest
+from farspan.jobs.api import AgreedChange, JobRequest, SiteChange
 from farspan.jobs.catch_up import CatchingUp
+from farspan.jobs.commands import Ask
 from farspan.jobs.declarations import Declarations
+from farspan.jobs.membership import Membership
 from farspan.rows.api import Meant
 from farspan.specs import ModelSpec, SolverSettings
 from tests.exposure.test_totals import private
@@ -240,3 +242,60 @@ async def test_the_total_epsilon_covers_an_absent_site(stage):
     await reached.wait()
     await stage.stop("c")
     assert not (await total_without("c", "a", 7)).complete
+
+
+@pytest.mark.parametrize("absent", ["a", "c"])
+@on_stage()
+async def test_a_job_does_not_wait_to_catch_up_with_a_site_that_it_leaves_out(stage, absent):
+    await consent(stage, absent)
+    await stage.stop(absent)
+    for site in set(SITES) - {absent}:  # as after a change of sites
+        await stage.services(site).jobs.site.propose(Ask([absent]))
+    assert (await run_without(stage, absent, "j")).state == "committed"
+
+
+@pytest.mark.parametrize(
+    ("now", "action", "changed", "absent", "is_safe"),
+    [
+        ("abcd", "add", "d", "c", True),
+        ("abcde", "add", "de", "c", True),
+        ("abcde", "add", "de", "bc", False),
+        ("abc", "retire", "d", "c", True),
+        ("abc", "retire", "de", "c", False),
+    ],
+)
+def test_after_a_change_of_sites_the_rest_must_meet_every_earlier_majority(
+    now, action, changed, absent, is_safe
+):
+    change = AgreedChange(SiteChange(action=action, sites=tuple(changed)), ())
+    assert Membership(tuple(now), (change,)).outvotes(tuple(absent)) == is_safe
+
+
+@on_stage()
+async def test_a_refused_job_that_a_site_has_yet_to_hear_of_does_not_hold_its_model(stage):
+    reached, _ = stage.script.gate("c", "start")
+    await stage.submit("begun")
+    await reached.wait()
+    await stage.stop("c")
+    await stage.submit("waits")
+    for job in "begun", "waits":
+        await stage.jobs["a"].cancel(job)
+    assert await stage.jobs["a"].delete_model("m") == []
+    await stage.start("c")
+    await eventually(lambda: not any(stage.table(s).open or stage.table(s).models for s in SITES))
+    await stage.tidy()
+
+
+@on_stage()
+async def test_no_work_goes_on_for_a_job_that_a_restore_has_taken_away(stage):
+    await stage.submit(wait_for_seal="never")
+
+    def tasks():
+        return [each for each in asyncio.all_tasks() if "_run_job" in repr(each.get_coro())]
+
+    await eventually(lambda: len(tasks()) == len(SITES))
+    with parted("ab", "bc"):
+        for node in stage.cluster["b"].services.values():
+            del node.jobs.site.state.open["j"]
+        await stage.put("b", "a change of the log")
+        await eventually(lambda: len(tasks()) == len(SITES) - 1)

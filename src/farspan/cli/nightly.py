@@ -36,7 +36,7 @@ from farspan.cli.options import ReadingOptions, SolverOptions, grouped
 from farspan.client.connection import Connection
 from farspan.client.jobs import JobsClient
 from farspan.client.nights import NightRun, persist
-from farspan.errors import BadInput, FarspanError, NotReady
+from farspan.errors import BadInput, FarspanError, NotReady, Unfinished
 from farspan.inputs.options import UnknownItems
 from farspan.units import parse_seconds
 
@@ -147,9 +147,7 @@ def _once_exported(loading: Callable[[], T], folder: str, night: str, wait_s: fl
     def attempt() -> T | FarspanError:
         try:
             return loading()
-        except (_NoFiles, BadInput) as error:
-            if error.exit_code != NotReady.exit_code:
-                raise
+        except (_NoFiles, Unfinished) as error:
             return error
 
     def look() -> object:

@@ -10,7 +10,7 @@ from farspan.cli.common import JsonOption, ProfileOption, connect, show, table
 from farspan.cli.deploy import site_app
 from farspan.cli.options import checked
 from farspan.client.operator import OperatorClient
-from farspan.errors import BadInput
+from farspan.errors import BadInput, Refused
 from farspan.jobs.api import AbsenceRequest, Consent, Resume, SiteChange, Sites, iso_time
 from farspan.units import parse_seconds
 from farspan.versions.api import Loss, Settlement
@@ -77,6 +77,10 @@ def consent(
     """
     asked = checked(AbsenceRequest, for_s=parse_seconds(duration))
     operator = OperatorClient(connect(profile))
+    if not withdraw and (secure := operator.sites().secure):
+        raise Refused(
+            f'site {secure[0]} has the policy "secure", under which no job may lack a site'
+        )
     for site in without:
         if withdraw:
             operator.withdraw_without(site)

@@ -109,9 +109,7 @@ def objection(site: SiteServices, without: tuple[str, ...], time_us: int) -> str
     if not without:
         return None
     present = [each for each in site.sites if each not in without]
-    views = site.state.membership.heard
-    secure = [peer for peer in site.peers if peer in views and views[peer].secure]
-    if secure := [site.name] * (site.host.config.policy == "secure") + secure:
+    if secure := site.secure_sites():
         return (
             f'site {min(secure)} has the policy "secure", under which no job may lack a site: the '
             f"totals with and without site {', '.join(without)} would show that site's own sums"
@@ -178,7 +176,7 @@ async def take_over(site: SiteServices, request: JobRequest) -> None:
             raise Refused(
                 f"without site {model.home}, it would move the home of model {request.model}"
             )
-        site.state.check_caught_up()
+        site.state.check_caught_up(request.without)
         failpoint("jobs.before_move")
         await site.propose(Declare(votes.moved(model, site.name, site.sites)))
         failpoint("jobs.after_move")

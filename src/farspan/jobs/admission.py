@@ -34,7 +34,7 @@ class Admission:
         site = self._site
         self._runner.start_new_jobs()
         if not site.state.find(submission.job):
-            await site.until(lambda: not site.state.unasked, JOIN_WAIT_S)  # it may have lost it
+            await self._await_catching_up(submission.request)  # it may have lost it
         if not site.state.find(submission.job):
             await self.check_takes_jobs()
             if submission.request.without:
@@ -56,6 +56,9 @@ class Admission:
             await unless_down(site, home, call, f"the model's home, site {home}, is unreachable")
             if not await site.until(lambda: site.state.find(submission.job), JOIN_WAIT_S):
                 raise Unavailable(f"site {home} took job {submission.job}, but has not sent it yet")
+
+    async def _await_catching_up(self, request: JobRequest) -> None:
+        await self._site.until(lambda: self._site.state.is_caught_up(request.without), JOIN_WAIT_S)
 
     async def check_takes_jobs(self) -> None:
         """Just after a start, it gives the other sites a moment to say that a home has moved."""
@@ -88,7 +91,7 @@ class Admission:
         """At the site that decides. The home moves last, so that no refusal leaves it moved."""
         site = self._site
         if not site.state.submitted(submission):
-            await site.until(lambda: not site.state.unasked, JOIN_WAIT_S)
+            await self._await_catching_up(submission.request)
             self._check_site()
             self._check_request(request := submission.request)
             kept = await self._hear_majority(request) if request.without else None

@@ -254,6 +254,7 @@ class Sites(Struct, frozen=True, kw_only=True):
     disputes: list[Finding] = []  # over datasets and models that the sites do not share
     lost_erasures: list[Finding] = []  # by dataset: what this site must repeat before it resumes
     absence_consents: list[AbsenceConsent] = []  # this site's, while they last
+    secure: list[str] = []  # the members whose policy is that, so that no job may lack a site
 
 
 class Resume(Spec, frozen=True, kw_only=True):

@@ -102,6 +102,7 @@ class Delete(Struct, tag=True):
     """At the home: delete a model. Its name may be used again, but not its version numbers."""
 
     model: Model
+    passes: bool = False  # jobs whose ending only has yet to reach some site
 
 
 class Disown(Struct, tag=True):
@@ -146,7 +147,7 @@ class Accept(Struct, tag=True, kw_only=True):
     meant: Meant | None = None
     term: int = 0  # in which this site is the model's home
     unserved: tuple[int, ...] | None = None  # as in `Definition`
-    passes: bool = False  # jobs that need a site which it leaves out do not count for the limit
+    passes: bool = False  # it waits for no site that it leaves out, nor for jobs that need one
 
 
 class Follow(Struct, tag=True):

@@ -199,7 +199,8 @@ class Decider:
                 internal = type(error) is FarspanError
                 internal_errors += internal
                 outcome = Outcome("refused", f"site {peer} rejects the job: {error}")
-                if directive.outcome and not (internal or self._job.committed):
+                matters = self._job.committed and not site.state.deleted(self._job)
+                if directive.outcome and not (internal or matters):
                     self.hear(peer, Report(job=self._name, stage=Stage.ENDED, outcome=outcome))
                     return None
                 # It may have joined before, and then keeps its cut and version until it hears.

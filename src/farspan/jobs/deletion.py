@@ -33,7 +33,7 @@ async def delete_model(site: SiteServices, name: str) -> None:
         if not apart and await _is_shared(site, "model", name, model.id):
             _check_is_no_repeat(site, "model", name)
             disputed = site.rejecting("model", name)
-            await site.propose(Delete(model))
+            await site.propose(Delete(model, passes=True))
             if disputed:  # they have another, which this site should now take
                 await site.propose(Ask(site.peers))
         else:

@@ -5,7 +5,7 @@ see that, and the others take its word. A retired name is never used again, so s
 changes in another order still end with the same members.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from msgspec import Struct, field
 from msgspec.structs import replace
@@ -108,6 +108,21 @@ class Membership(Struct):
         """Whether a site is known to have made the same changes as this one."""
         theirs = self.heard[peer].changes if peer in self.heard else ()
         return {each.change for each in theirs} == {each.change for each in self.changes}
+
+    def outvotes(self, absent: Collection[str]) -> bool:
+        """Whether the other members are in every majority that these may still believe in.
+
+        That is any from before the last change, or before one that they are not known to have made.
+        """
+        present = set(self.sites or ()).difference(absent)
+        earlier, views = set(self.sites or ()), [self.heard.get(site) for site in absent]
+        for agreed in reversed(self.changes):
+            earlier ^= set(agreed.change.sites)
+            if 2 * len(earlier - present) > len(earlier):
+                return False
+            if all(view and agreed.change in (e.change for e in view.changes) for view in views):
+                break
+        return True
 
     def has_joined(self, peer: str) -> bool:
         """Whether a member knows that it is one, and so has set its own past apart."""

@@ -93,12 +93,12 @@ def revise(state: Jobs, model: Model, spec: ModelSpec) -> None:
         state.models[spec.name] = replace(model, spec=spec, revision=model.revision + 1)
 
 
-def delete(state: Jobs, model: Model) -> None:
+def delete(state: Jobs, model: Model, passes: bool) -> None:
     name = model.spec.name
     if name not in state.models or not state.models[name].is_revision_of(model):
         return
     state.check_caught_up()
-    check_idle(state, name)
+    check_idle(state, name, passes)
     deleted = state.first_versions.keys() | state.deleted_ids.keys()
     if name not in deleted and len(deleted) >= MAX_DELETED:
         raise TooLarge(f"models of {MAX_DELETED} names have been deleted, which is the limit")
@@ -110,9 +110,11 @@ def delete(state: Jobs, model: Model) -> None:
         forget_before(state, name, highest + 1)
 
 
-def check_idle(state: Jobs, name: str) -> None:
+def check_idle(state: Jobs, name: str, passes: bool = False) -> None:
+    """`passes` is as in `Delete`. A version that is being published still holds its model."""
     for job in state.open.values():
-        if job.definition.model_name == name:
+        is_over = job.outcome and (job.account or not job.committed)
+        if job.definition.model_name == name and not (passes and is_over):
             kind, what = (NotReady, "reach every site") if job.outcome else (Conflict, "end")
             raise kind(f"job {job.definition.job} of model {name} has yet to {what}")
 

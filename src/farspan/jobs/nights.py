@@ -117,7 +117,7 @@ class Nights:
     async def _standing(self, night: Night) -> NightJob | None:
         """The job that makes another one needless."""
         site, request = self._site, night.request
-        site.state.check_caught_up()
+        site.state.check_caught_up(request.without)
         for job in self._jobs(request):
             if not _serves(job, request) or self._renewal.is_outdated(job):
                 continue

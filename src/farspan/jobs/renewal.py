@@ -69,7 +69,7 @@ class Renewal:
         """The id of the series' last job if that still stands, or else the next."""
         site = self._site
         await site.host.log.sync()
-        site.state.check_caught_up()
+        site.state.check_caught_up(asked[1].without)
         if asked[1].without:
             absence.check_request(site, asked[1])
             await absence.learn_model(site, asked[1])
@@ -83,7 +83,7 @@ class Renewal:
         first, request = asked
         await self._site.host.log.sync()
         await self._site.settle()
-        self._site.state.check_caught_up()
+        self._site.state.check_caught_up(request.without)
         await absence.check_decides(self._site, request, peer)
         last, names = None, _series(first)
         while job := self._site.state.find(name := next(names)):

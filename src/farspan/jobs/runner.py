@@ -48,6 +48,7 @@ class JobRunner:
         self._duty = Context()  # binds a job's commands to the term, whoever starts the job
         self.participants: dict[str, Participant] = {}
         self.deciders: dict[str, Decider] = {}
+        self._running: dict[str, asyncio.Task[None]] = {}
         site.serve(DIRECT, self._follow, last_word=True)
         site.serve(REPORT, self._hear)
         site.host.log.while_leader("jobs.run", self._run)
@@ -58,13 +59,21 @@ class JobRunner:
         site = self._site
         if self._tasks is None:
             raise Unavailable(f"node {site.host.config.node} does not lead site {site.name}")
+        for name in [name for name in self.participants if not site.state.find(name)]:
+            self._forget(name).cancel()  # a restore has replaced the table
         for name, job in site.state.open.items():
             if name not in self.participants:
                 participant = self.participants[name] = Participant(site, self._history, name)
                 if job.definition.home == site.name:
                     self.deciders[name] = Decider(site, name, participant, self._calendar)
-                self._tasks.create_task(self._run_job(name), context=self._duty.copy())
+                work, duty = self._run_job(name), self._duty.copy()
+                self._running[name] = self._tasks.create_task(work, context=duty)
         site.changed.fire()
+
+    def _forget(self, name: str) -> asyncio.Task[None]:
+        del self.participants[name]
+        self.deciders.pop(name, None)
+        return self._running.pop(name)
 
     async def _run(self) -> None:
         self._duty = copy_context()
@@ -80,6 +89,7 @@ class JobRunner:
         finally:
             self.participants.clear()
             self.deciders.clear()
+            self._running.clear()
 
     async def _release_stray_cuts(self) -> None:
         """Earlier releases could log a cut after its job had ended, and it kept days for good."""
@@ -94,8 +104,8 @@ class JobRunner:
                 tasks.create_task(_persist(name, self.deciders[name].run))
         failpoint("jobs.before_close")
         await _persist(name, lambda: self._site.propose(Close(name)))
-        del self.participants[name]
-        self.deciders.pop(name, None)
+        self._forget(name)
+        self._site.changed.fire()
 
     async def _follow(self, home: str, request: tuple[Directive, Timing]) -> Answer:
         site = self._site

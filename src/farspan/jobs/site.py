@@ -248,6 +248,12 @@ class SiteServices:
     def peers(self) -> list[str]:
         return [site for site in self.sites if site != self.name]
 
+    def secure_sites(self) -> list[str]:
+        """The members that have that policy, as far as this one has heard."""
+        views, own = self.state.membership.heard, self.host.config.policy == "secure"
+        others = [peer for peer in self.peers if peer in views and views[peer].secure]
+        return sorted([self.name] * own + others)
+
     def sites_of(self, request: JobRequest) -> list[str]:
         """Those that take part in a job."""
         return [site for site in self.sites if site not in request.without]

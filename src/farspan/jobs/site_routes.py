@@ -63,6 +63,7 @@ class SiteRoutes:
             told_until_us={peer: history.told_to(peer).confirmed.time_us for peer in site.peers},
             disputes=list(disputes(site)),
             lost_erasures=list(lost_erasures.missing(site)),
+            secure=site.secure_sites(),
             absence_consents=[
                 consent
                 for absent, consent in sorted(site.state.absence_consents.items())

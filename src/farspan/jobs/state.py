@@ -225,8 +225,15 @@ class Jobs(Struct):
             return Outcome("refused", f"{finding.cause}. {finding.advice}")
         return None
 
-    def check_caught_up(self) -> None:
-        if self.unasked:
+    def is_caught_up(self, without: tuple[str, ...] = ()) -> bool:
+        """For a job without some sites, the others' word will do, unless this site has a loss."""
+        if not set(self.unasked) <= set(without):
+            return False
+        is_sound = not self.history.open_loss() and self.membership.outvotes(self.unasked)
+        return not self.unasked or is_sound
+
+    def check_caught_up(self, without: tuple[str, ...] = ()) -> None:
+        if not self.is_caught_up(without):
             raise NotReady(
                 f"this site has yet to learn the datasets, models and version numbers that site "
                 f"{', '.join(self.unasked)} knows; that site must be reachable, and if it was "

@@ -211,8 +211,8 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
                 state.models.pop(name, None)
             if (key := topic(kind, name) if kind == "model" else name) not in state.retaken:
                 state.retaken.append(key)
-        case Delete(model):
-            model_rules.delete(state, model)
+        case Delete(model, passes):
+            model_rules.delete(state, model, passes)
         case ConsentToAbsence(without, consent):
             state.absence_consents.pop(without, None)
             state.absence_consents |= {without: consent} if consent else {}
@@ -388,7 +388,8 @@ def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
         return
     if refusal := state.refusal(state.dataset_of(submission.request.model)):
         raise Refused(refusal.reason)
-    state.check_caught_up()
+    without = submission.request.without if command.passes else ()
+    state.check_caught_up(without)
     sites = tuple(sorted({*command.allowances, *submission.request.without}))
     if state.membership.sites not in (None, sites):
         raise NotReady("the federation's sites have just changed")
@@ -399,7 +400,6 @@ def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
         raise Refused(f"site {model.home} runs no such job: {model_rules.apart_words(name)}")
     if cause := night_rules.objection(state, model, submission.request, command.unserved):
         raise Refused(cause)
-    without = submission.request.without if command.passes else ()
     if len(state.ahead(model.home, without)) >= command.queue_limit:
         raise NotReady(
             f"site {model.home} already has {command.queue_limit} unfinished jobs, which is its "
