@@ -400,6 +400,11 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Jobs that waited for a dead site kept the one without it queued](bug-waiting-jobs-blocked-the-partial-one.md)
 - [`--max-row-change` was blind to a site that returned](bug-row-limit-and-a-returning-site.md)
 - [The total epsilon fell when a site was left out](bug-total-epsilon-fell.md)
+- [After a change of sites, no job could run without a site](bug-change-of-sites-and-an-outage.md)
+- [An ended job kept its model from being deleted during an outage](bug-ended-job-held-its-model.md)
+- [A restored site kept trying a job that it no longer had](bug-work-for-a-forgotten-job.md)
+- [A site that was left out kept a version without its account](bug-copied-version-lacked-its-account.md)
+- [`site consent` succeeded beside a `secure` site](bug-consent-beside-a-secure-site.md)
 - [A version had an item without one site's entries, or without its name](bug-items-added-during-a-job.md)
 - [Jobs that never ended, or ended otherwise at one site](bug-jobs-that-never-ended.md)
 - [A night exited 0, and a later job then brought older rows back](bug-later-job-with-older-rows.md)

@@ -131,18 +131,16 @@ async def test_every_scheduler_waits_until_its_deadline_for_a_site(stage, down):
     assert [each.job for each in await asyncio.gather(*runs)] == ["m-mon"]
 
 
+@pytest.mark.parametrize("min_sites", [None, 3])
 @on_stage()
-async def test_a_longer_deadline_outlasts_another_scheduler_s_job(stage):
+async def test_a_longer_deadline_outlasts_another_scheduler_s_job(stage, min_sites):
+    await stage.jobs["a"].set_limits("m", min_sites=min_sites)
+    await stage.jobs["a"].wait_declared("m")
     await seal(stage, "ab")
-    reached, go = stage.script.gate("a", "start")
-    hasty = night(stage, "a", 3)
-    await eventually(lambda: stage.table("b").find("m-mon"))
+    await stage.submit("m-mon", wait_for_seal="mon", deadline_s=3)
     patient = night(stage, "b")
-    with pytest.raises(Refused, match="deadline"):
-        await hasty
+    await eventually(lambda: stage.table("b").find("m-mon.2") or patient.done())
     await seal(stage, "c")
-    await reached.wait()
-    go.set()
     assert (await patient).job == "m-mon.2"
 
 

@@ -11,9 +11,10 @@ from farspan.errors import NotReady, Refused, Unavailable
 from farspan.jobs import repair, state, transitions
 from farspan.jobs.api import AgreedChange, JobRequest, SiteChange
 from farspan.jobs.catch_up import CatchingUp
-from farspan.jobs.commands import Ask
+from farspan.jobs.commands import Ask, RecordAccount
 from farspan.jobs.declarations import Declarations
 from farspan.jobs.membership import Membership
+from farspan.jobs.site import SiteServices
 from farspan.rows.api import Meant
 from farspan.specs import ModelSpec, SolverSettings
 from tests.exposure.test_totals import private
@@ -299,3 +300,31 @@ async def test_no_work_goes_on_for_a_job_that_a_restore_has_taken_away(stage):
             del node.jobs.site.state.open["j"]
         await stage.put("b", "a change of the log")
         await eventually(lambda: len(tasks()) == len(SITES) - 1)
+
+
+@on_stage()
+async def test_a_version_that_is_copied_before_its_account_gets_that_later(stage):
+    await allow_absence(stage, "c")
+    go, propose = asyncio.Event(), SiteServices.propose
+
+    async def late(site, command):
+        if isinstance(command, RecordAccount):
+            await go.wait()
+        await propose(site, command)
+
+    with mock.patch.object(SiteServices, "propose", late):
+        await stage.submit(without=("c",))
+        await eventually(lambda: stage.latest() == [1, 1, 1])
+        go.set()
+        await eventually(lambda: stage.manifest("c").seconds)
+    assert (await stage.jobs["c"].status("j")).final
+
+
+@on_stage()
+async def test_a_site_gets_new_items_while_a_job_runs_without_it(stage):
+    await consent(stage, "c")
+    reached, _ = stage.script.gate("b", "start")
+    await stage.submit(without=("c",))
+    await reached.wait()
+    await stage.rows["a"].create_dataset("d", columns=20)
+    await eventually(lambda: stage.services("c").rows.dataset("d").columns == 20)

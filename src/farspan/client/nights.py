@@ -47,6 +47,7 @@ class NightRun:
         self._jobs, self._request, self._note, self._on_status = jobs, request, note, on_status
         self._due_s = time.monotonic() + request.deadline_s
         self._may_omit = False  # late sites
+        self._overrun: JobRequest | None = None  # of a job whose deadline has passed, so it goes on
 
     def run(self) -> JobStatus:
         """The status of the night's version. Raises why there is none."""
@@ -54,7 +55,7 @@ class NightRun:
         self._may_omit = model.spec.min_sites is not None
         status = self._version(None)
         if status.request.without:  # they may have come while it ran
-            self._due_s = min(self._due_s, time.monotonic())
+            self._due_s = -math.inf
             try:
                 return self._version(status)
             except (Refused, NotReady, Unavailable) as error:
@@ -86,7 +87,8 @@ class NightRun:
 
     def _job(self, awaited: str | None) -> JobStatus:
         def ask() -> tuple[JobStatus, list[str]]:
-            found = self._jobs.night(Night(self._request, self._is_overdue(), awaited))
+            is_late = self._is_overdue() or bool(self._overrun)
+            found = self._jobs.night(Night(self._request, is_late, awaited))
             return self._jobs.status(found.job), found.silent
 
         status, silent = self._persist(ask)
@@ -121,6 +123,8 @@ class NightRun:
             with suppress(NotReady, Unavailable):
                 if goes_on:
                     persist(self._check_all_ready, self._note, self._due_s)
+        elif self._overrun and not job:  # the night cannot go on without them yet
+            goes_on, self._overrun = self._outlasts(self._overrun), None
         else:  # the next answer has the version that has made this job needless
             goes_on = NEW_JOB in reason or bool(job and HAS_THE_NIGHT in reason)
         if goes_on:
@@ -131,8 +135,11 @@ class NightRun:
         if self._may_omit:
             absent = tuple(persist(lambda: self._jobs.absentees(self._request), self._note))
             if absent != refused.without:
-                self._due_s = min(self._due_s, time.monotonic())
+                self._overrun = refused
                 return True
+        return self._outlasts(refused)
+
+    def _outlasts(self, refused: JobRequest) -> bool:
         return refused.deadline_s < self._request.deadline_s and not self._is_overdue()
 
     def _check_all_ready(self) -> None:

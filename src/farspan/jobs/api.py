@@ -1,7 +1,7 @@
 """The requests and answers of the model and job endpoints."""
 
 from datetime import UTC, datetime
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 from msgspec.structs import replace
@@ -139,6 +139,10 @@ class Account(Struct, frozen=True, omit_defaults=True):
     @property
     def wan_bytes(self) -> int:
         return sum(sum(sent.values()) for sent in self.link_bytes.values())
+
+    def figures(self) -> dict[str, Any]:
+        """The fields that it gives a manifest."""
+        return {"seconds": self.seconds, "wan_bytes": self.wan_bytes, "link_bytes": self.link_bytes}
 
 
 class RefusedSubmission(Struct, frozen=True):

@@ -7,7 +7,7 @@ import logging
 from msgspec.structs import replace
 
 from farspan.concurrency import together, wait_at_most
-from farspan.errors import Conflict, FarspanError, Forbidden, NotReady, Unavailable
+from farspan.errors import Conflict, FarspanError, Forbidden, NotFound, NotReady, Unavailable
 from farspan.exposure.books import Witnessed
 from farspan.failpoints import failpoint
 from farspan.jobs import repair, votes
@@ -158,6 +158,7 @@ class CatchingUp:
         failpoint("jobs.before_catch_up")
         for first in range(0, len(finished), JOBS_A_COMMAND):
             await site.propose(Recollect(finished[first : first + JOBS_A_COMMAND], True, True))
+        await self._complete_accounts()
         # The choices come before any version, which might otherwise become the latest.
         models = replace(inventory, latest={}, kept={})
         await site.propose(CatchUp(peer, models, NOT_YET, site.name, True))
@@ -256,7 +257,17 @@ class CatchingUp:
         except Unavailable:
             await self._stall(model, version.number)
             raise
+        await self._complete_accounts()
         await site.propose(Fetched(model, version, offered=True))
+
+    async def _complete_accounts(self) -> None:
+        """A version may have been copied before its job had an account."""
+        site = self._site
+        for manifest in [each for model in site.state.models for each in site.versions.kept(model)]:
+            job = site.state.closed.get(manifest.job) if manifest.seconds is None else None
+            if job and job.committed and job.definition.version == manifest.version and job.account:
+                with contextlib.suppress(NotFound):  # it was retired meanwhile
+                    await site.versions.amend(replace(manifest, **job.account.figures()))
 
     def _kept_once(self) -> list[tuple[str, VersionName]]:
         """Readers still get older versions, so two sites must have them. The latest go first."""

@@ -144,6 +144,7 @@ class Declarations:
         site, deciders = self._site, self._runner.deciders
         return any(
             job.definition.dataset == dataset
+            and peer not in job.definition.request.without
             and job.plan
             and job.plan.columns < site.rows.dataset(dataset).columns
             and not (job.definition.job in deciders and deciders[job.definition.job].joined(peer))

@@ -181,9 +181,7 @@ class Participant:
             await site.until(lambda: self._job.account)
         if account := self._job.account:
             await allowance.note_spent(site, self._job)
-            await self._amend(
-                seconds=account.seconds, wan_bytes=account.wan_bytes, link_bytes=account.link_bytes
-            )
+            await self._amend(**account.figures())
 
     async def _ask_how_it_ended(self) -> None:
         """After a loss. The job may have committed in the history that this site has lost."""
