@@ -10,4 +10,8 @@ of the job.
 passed and a later job of its model has ended. Closing at the deadline alone hid the last refusal
 from the returning site, which an older test caught.
 
+Each such job also took a number, and so ended one of the 64 runs in which a manifest names its
+ancestors. After 64 nights, a cut-off site's rollback no longer reached the others' versions. A run now
+goes on across numbers that no version can have.
+
 **Test.** `tests/jobs/test_outages.py`.

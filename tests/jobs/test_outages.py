@@ -48,6 +48,7 @@ async def test_an_outage_uses_up_no_room_for_jobs(stage, monkeypatch):
         await eventually(lambda: not (stage.table("a").open or stage.table("b").open))
     await stage.start("c")
     assert (await stage.commit("whole")).parent == 10
+    assert stage.table("b").void_numbers(stage.table("b").model("m")) == {1, 3, 5, 7, 9}
 
 
 @on_stage(limits=Limits(max_queued_jobs=1))
@@ -298,7 +299,7 @@ async def test_no_work_goes_on_for_a_job_that_a_restore_has_taken_away(stage):
     with parted("ab", "bc"):
         for node in stage.cluster["b"].services.values():
             del node.jobs.site.state.open["j"]
-        await stage.put("b", "a change of the log")
+        await stage.put("b", "second")
         await eventually(lambda: len(tasks()) == len(SITES) - 1)
 
 

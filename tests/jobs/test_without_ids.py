@@ -88,9 +88,9 @@ async def test_an_added_site_s_own_do_not_act_on_the_federation(stage, upgrade, 
 async def test_an_old_version_is_not_read_under_a_forked_site_s_names(stage, upgrade, monkeypatch):
     hold = VersionService.hold
 
-    async def as_before(versions, manifest, blocks):
+    async def as_before(versions, manifest, *rest):
         digest = manifest.catalogue_digest if manifest.cuts else None  # only a copy has its cuts
-        await hold(versions, replace(manifest, catalogue_digest=digest), blocks)
+        await hold(versions, replace(manifest, catalogue_digest=digest), *rest)
 
     monkeypatch.setattr(VersionService, "hold", as_before)
     await fork(stage)

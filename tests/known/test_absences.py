@@ -4,12 +4,10 @@ import asyncio
 
 import pytest
 
-from farspan.versions import lineage
 from tests.jobs.stage import on_stage
 from tests.jobs.test_absence import consent, latest_at, parted, run_without
 from tests.jobs.test_nights import allow_absence
 from tests.support.site import eventually
-from tests.versions.test_latest import version
 
 
 def known(reason):
@@ -46,11 +44,3 @@ async def test_a_job_ends_at_its_deadline_although_its_home_has_gone(stage):
     await stage.stop("a")
     await asyncio.sleep(10)
     assert (await stage.jobs["b"].status("j")).ended
-
-
-@known("a manifest keeps a bounded number of runs of its ancestors")
-def test_a_rollback_reaches_a_version_however_many_nights_without_the_site_follow():
-    last = version(1)
-    for number in range(3, 201, 2):  # the job of all sites takes the number between
-        last = lineage.descended(version(number, last.version), last)
-    assert lineage.nearest(last, {1: False}) == 1

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from farspan.errors import Conflict
-from farspan.versions import gate
+from farspan.versions import gate, lineage
 from farspan.versions.api import Choice
 from farspan.versions.state import HearChoices, Held, Hold, Publish, RollBack, Versions, apply
 from tests.versions.support import manifest_for, random_block
@@ -79,6 +79,13 @@ def test_a_site_that_returns_is_held_to_its_last_number_of_rows():
     back = gate.measured(counted(5, [], a=100, b=100, c=10), last)
     assert "site c's number of rows changed by -90.0%" in gate.past_limits(back)[0]
     assert not back.absent_rows
+
+
+def test_a_rollback_reaches_a_version_however_many_refused_jobs_lie_between():
+    last, refused = version(1), range(2, 400, 2)
+    for number in [*range(3, 401, 2), 403, 404]:
+        last = lineage.descended(version(number, last.version), last, refused)
+    assert lineage.nearest(last, {1: False, 401: False}) == 1
 
 
 def test_a_version_past_a_limit_waits_for_every_site_s_promotion():

@@ -428,7 +428,7 @@ class Participant:
         if standing and standing.total and solution.privacy:
             self._total_privacy = allowance.total_with_absent(site, definition, standing.total)
         failpoint("jobs.before_hold")
-        await site.versions.hold(manifest, blocks)
+        await site.versions.hold(manifest, blocks, site.state.void_numbers(definition.model))
         await site.propose(Promise(self._name))
         failpoint("jobs.after_hold")
         if self._job.promised:

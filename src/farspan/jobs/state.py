@@ -212,6 +212,16 @@ class Jobs(Struct):
         later = (other for other in reversed(jobs) if other.cutoff_us > job.cutoff_us)
         return any(other.outcome and other.definition.model_name == model for other in later)
 
+    def void_numbers(self, model: Model) -> set[int]:
+        """Those that the model's present home gave to jobs that ended before they began."""
+        return {
+            job.definition.version
+            for job in (self.open | self.closed).values()
+            if job.outcome and not (job.plan or job.committed or job.forgotten)
+            if (own := job.definition.model).spec.name == model.spec.name
+            if (own.id, own.term) == (model.id, model.term)
+        }
+
     def highest_number(self, model: str) -> int:
         """The highest that this site has seen a job of the model have."""
         definitions = [job.definition for job in (self.open | self.closed).values()]

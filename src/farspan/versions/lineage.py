@@ -1,18 +1,18 @@
 """The versions that a version descends from, which outlasts their retirement at any site."""
 
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 
 from msgspec.structs import replace
 
 from farspan.versions.api import Manifest
 
-MOST_RUNS = 64  # a run ends at each number that is no ancestor, such as a refused job's
+MOST_RUNS = 64  # a run ends at each number that may be another version's
 
 
-def descended(manifest: Manifest, parent: Manifest) -> Manifest:
-    """With its ancestors: the parent's, and the parent."""
+def descended(manifest: Manifest, parent: Manifest, void: Container[int] = ()) -> Manifest:
+    """With its ancestors: the parent's, and the parent. No version can have a `void` number."""
     runs, number = _runs(parent), parent.version
-    if runs and runs[-1][1] == number - 1:
+    if runs and all(between in void for between in range(runs[-1][1] + 1, number)):
         runs[-1] = runs[-1][0], number
     else:
         runs.append((number, number))

@@ -77,10 +77,13 @@ class VersionService:
         """Fsync one block of a job's result on enough nodes."""
         return await self.import_block(job, await self._host.compute(encode, index, block))
 
-    async def hold(self, manifest: Manifest, blocks: list[StagedBlock]) -> None:
+    async def hold(
+        self, manifest: Manifest, blocks: list[StagedBlock], void: Collection[int] = ()
+    ) -> None:
         """Record a version, unseen by readers, after checking that enough nodes have each block.
 
         After `Unavailable`, stage the blocks again: their nodes may have been lost.
+        `void` has numbers that no version can have.
         """
         solution, digests = manifest.solution, manifest.digests
         count = -(-solution.columns // solution.strip_width)
@@ -101,7 +104,7 @@ class VersionService:
         if solution.overlap is not None and manifest.parent is not None:
             parent = await self._held(manifest.model.name, manifest.parent)
             manifest = await self._host.compute(gate.measured, manifest, parent.manifest)
-            manifest = lineage.descended(manifest, parent.manifest)
+            manifest = lineage.descended(manifest, parent.manifest, void)
         shares = zip(*(block.mean_products for block in blocks), strict=True)
         products = [math.fsum(column) for column in shares]
         held = Held(manifest, holders, products, has_reliability=blocks[0].has_reliability)
