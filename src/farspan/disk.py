@@ -43,6 +43,17 @@ def writing_to(path: Path) -> Iterator[None]:
         _written.append((path, time.monotonic() - _writing.pop(token)[1]))
 
 
+def missing_second_disk(data_dir: Path) -> str | None:
+    """Why a node cannot see the files there, if it has one."""
+    for link in (data_dir / name for name in LINKED_FOLDERS):
+        if link.is_symlink() and not os.path.isdir(link):
+            return (
+                f"{link} leads to {link.readlink()}, which is missing; mount that disk, or if it "
+                "is gone for good, remove the link"
+            )
+    return None
+
+
 def longest_write_s(folder: Path) -> float:
     """The age of the oldest write that is under way within a folder."""
     now_s, writes = time.monotonic(), _writing.copy().values()

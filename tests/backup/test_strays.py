@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import asynccontextmanager
 
+import pyarrow as pa
 import pytest
 
 from farspan import Client
@@ -10,7 +11,8 @@ from farspan.client.backups import BackupsClient
 from farspan.client.rows import RowsClient
 from farspan.client.versions import VersionsClient
 from farspan.errors import Conflict, NotReady, Refused, Unavailable
-from farspan.jobs.change_memory import BATCHES, STRAYS, ChangeMemory
+from farspan.jobs.change_memory import BATCHES, LOADS, STRAYS, ChangeMemory
+from farspan.rows.batch import Batch
 from tests.backup.staged import backups, resume, wipe
 from tests.backup.test_replaced import idle_old_machines, ingest, old_machines, put
 from tests.jobs.conftest import by_snapshot  # noqa: F401
@@ -37,10 +39,10 @@ def strays(stage, at):
     return stage.services(at).jobs.notes.kept_for("b", STRAYS)
 
 
-async def check_late_is_asked_for(stage):
+async def check_late_is_asked_for(stage, load=put):
     with pytest.raises(Conflict, match=r"has yet to repeat .*: (load|batch) late, saved at"):
         await resume(stage, "b")
-    await stage.put("b", "late", replay=True)
+    await asyncio.to_thread(load, Client(stage.cluster["b"].connect()), replay=True)
     await resume(stage, "b")
     assert (await stage.commit("whole")).solution.rows == len(SITES) + 1
 
@@ -56,7 +58,7 @@ async def test_a_load_at_old_machines_stops_jobs_once_they_meet_a_site(stage, st
     await stage.start("c")
     with pytest.raises(Refused, match="site b was wiped or restored"):
         await stage.commit("j")
-    await check_late_is_asked_for(stage)
+    await check_late_is_asked_for(stage, load)
 
 
 @on_stage()
@@ -77,6 +79,81 @@ async def test_no_job_gets_past_a_load_that_was_told_while_the_new_machines_were
     with pytest.raises(Refused, match="site b was wiped or restored"):
         await stage.commit("j")
     await check_late_is_asked_for(stage)
+
+
+@pytest.mark.parametrize("again", ["restored", "wiped and restored"])
+@on_stage()
+async def test_a_load_at_old_machines_outlasts_a_restore_of_the_new_ones(stage, store, again):
+    await backups(stage, "b").back_up(store)
+    async with old_machines(stage) as old:
+        await asyncio.gather(*map(stage.stop, "ac"))
+        await old.restart(*old.nodes)
+        await asyncio.to_thread(put, Client(old.connect()))
+        await asyncio.gather(*map(old.stop, list(old.hosts)))
+        await asyncio.gather(*map(stage.start, "ac"))
+        await wipe(stage, "b")
+        for node in old.nodes:
+            await old.start(node)
+        await eventually(lambda: all(host.log.frozen for host in old.hosts.values()), 60)
+    await eventually(lambda: not (strays(stage, "a") or strays(stage, "c")))
+    if again != "restored":
+        await wipe(stage, "b")
+    await backups(stage, "b").restore(store)
+    await check_late_is_asked_for(stage)
+
+
+@on_stage()
+async def test_an_export_stands_in_only_for_the_loads_that_old_machines_took_before(stage, store):
+    def load(client, name, **options):
+        lines = pa.table({"user": ["first", name], "item": [1, 1]})
+        return asyncio.to_thread(client.ingest, "d", lines, load_id=name, **options)
+
+    async with cut_off_old_machines(stage, store) as old:
+        live = Client(stage.cluster["b"].connect())
+        await load(Client(old.connect()), "monday")
+        await load(live, "everyone", full=True)
+        await load(Client(old.connect()), "tuesday")
+        await asyncio.gather(*map(stage.start, "ac"))
+        await eventually(lambda: stage.table("b").history.open_loss(), 60)
+    with pytest.raises(Conflict, match=r"dataset d: load tuesday, saved at \S+ send"):
+        await resume(stage, "b")
+
+
+@on_stage()
+async def test_the_repeat_of_a_full_load_stands_in_for_nothing_that_old_machines_took(stage, store):
+    def load_all(**options):
+        client, lines = Client(stage.cluster["b"].connect()), {"user": ["first"], "item": [1]}
+        return asyncio.to_thread(client.ingest, "d", pa.table(lines), full=True, **options)
+
+    await backups(stage, "b").back_up(store)
+    await load_all()
+    await eventually(lambda: stage.services("a").jobs.notes.kept_for("b", LOADS))
+    async with old_machines(stage) as old:
+        await asyncio.gather(*map(stage.stop, "ac"))
+        await old.restart(*old.nodes)
+        await asyncio.to_thread(put, Client(old.connect()))
+        await asyncio.gather(*map(old.stop, list(old.hosts)))
+        await asyncio.gather(*map(stage.start, "ac"))
+        await wipe(stage, "b")
+        await backups(stage, "b").restore(store)
+        await load_all(replay=True)
+        await resume(stage, "b")
+        for node in old.nodes:
+            await old.start(node)
+        await eventually(lambda: stage.table("b").history.open_loss(), 60)
+    await check_late_is_asked_for(stage)
+
+
+@on_stage()
+async def test_an_equal_addition_of_the_live_site_is_no_repeat(stage, store):
+    played = Batch(["first"], [0, 1], [1], [1], "add")
+    async with cut_off_old_machines(stage, store) as old:
+        await Blocking(RowsClient(old.connect())).put("d", "once", played)
+        await stage.rows["b"].put("d", "twice", played)
+        await asyncio.gather(*map(stage.start, "ac"))
+        await eventually(lambda: stage.table("b").history.open_loss(), 60)
+    with pytest.raises(Conflict, match="dataset d: batch once, saved at"):
+        await resume(stage, "b")
 
 
 @on_stage()

@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from farspan.concurrency import Backoff, together
 from farspan.errors import NotReady
-from farspan.jobs import repair
+from farspan.jobs import repair, replaced
 from farspan.jobs.briefing import HEAR_MAJORITY
 from farspan.jobs.commands import HoldChoices
 from farspan.jobs.site import CALL_TIMEOUT_S, SiteServices
@@ -44,7 +44,7 @@ class Choices:
         site.versions.reads.committed = self._committed
         site.versions.reads.check_choices = self._check_may_choose
         site.trade_choices = self._trade
-        site.serve(TRADE, self._hear)
+        site.serve(TRADE, self._answer)
         site.host.log.while_leader("jobs.choices", self._run)
 
     async def _check_may_choose(self, model: str) -> None:
@@ -71,13 +71,19 @@ class Choices:
             return None
         ids = {name: model.id for name, model in site.state.models.items()}
         due = bool(site.state.held_choices.get(peer)) and not self._doubts(peer)
-        return self._standing(peer), ids, list(site.state.apart), site.versions.model_ids(), due
+        own = self._standing(peer), site.state.history.told_to(peer).confirmed.epoch
+        return own, ids, list(site.state.apart), site.versions.model_ids(), due
 
     async def _trade(self, peer: str, backoff: Backoff | None = None) -> None:
         call, own = self._site.border.call, self._standing(peer)
         await self._hear(
             peer, await call(peer, TRADE, own, timeout_s=CALL_TIMEOUT_S, backoff=backoff)
         )
+
+    async def _answer(self, peer: str, theirs: Standing) -> Standing:
+        if replaced.is_outdated(self._site.state.history, peer):
+            return self._standing(peer)
+        return await self._hear(peer, theirs)
 
     async def _hear(self, peer: str, theirs: Standing) -> Standing:
         site, current, held = self._site, self._shared(theirs.choices), {}

@@ -10,6 +10,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
 from datetime import date
+from itertools import accumulate
 from operator import itemgetter
 from typing import TypeVar
 
@@ -178,7 +179,7 @@ def merged(losts: Iterable[Lost]) -> Lost:
     some = [lost for lost in losts if lost.notes]
     places: dict[tuple[str, str], tuple[int, Note]] = {}
     readmission = -1  # the place of the last that was made or repeated
-    notes = list(heapq.merge(*(lost.notes for lost in some), key=lambda note: note.time_us))
+    notes = interleaved(lost.notes for lost in some)
     for place, note in enumerate(_under_first_ids(notes)):
         first, _ = places.setdefault(note.request, (place, note))
         if note.from_day:
@@ -187,6 +188,16 @@ def merged(losts: Iterable[Lost]) -> Lost:
             places[note.request] = place, note
     after_us = min((lost.after_us for lost in some), default=0)
     return Lost(after_us, [note for _, note in sorted(places.values())])
+
+
+def interleaved(lists: Iterable[Sequence[Note]]) -> list[Note]:
+    """By their stamps, but a wrong clock puts no note before those that precede it in some list."""
+    ranks, ranked = dict[Note, int](), []
+    for notes in sorted(lists, key=len, reverse=True):
+        own = list(accumulate((ranks.get(note, note.time_us) for note in notes), max))
+        ranked.append(zip(own, notes, strict=True))
+        ranks = dict(zip(notes, own, strict=True)) | ranks
+    return [note for _, note in heapq.merge(*ranked, key=itemgetter(0))]
 
 
 def _under_first_ids(notes: list[Note]) -> list[Note]:

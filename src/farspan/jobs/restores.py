@@ -71,6 +71,9 @@ async def declare_in_place(site: SiteServices) -> None:
     host = site.host
     await host.log.sync()
     times_us = await together(host.rpc.call(node, STORED, None) for node in host.log.live())
+    history = site.state.history
+    if not any(times_us) and (loss := history.open_loss()) and history.restored_us < loss.found_us:
+        times_us = [loss.since_us]  # replaced machines that have run since their first start
     if not any(times_us):
         raise Conflict(
             f"every node of site {site.name} started with an empty data folder, so nothing was "
@@ -82,6 +85,7 @@ async def declare_in_place(site: SiteServices) -> None:
             f"site {site.name} has settled a loss since its nodes started; if their folders were "
             "put back after that, restart them all first"
         )
+    await site.border.turn_tap_off()
 
 
 def adopt(data_dir: Path) -> None:
@@ -184,6 +188,7 @@ class Restores:
                 raise Unavailable("no other node can say whether it was restored too")
             if origins.count("copy") > origins.count("own"):
                 await site.propose(Restored(site.name, site.peers, self._backup_us, True))
+                await site.border.turn_tap_off()
             await host.log.sync()  # another node may have said so
         self._judged_s = min(self._judged_s, monotonic())
         site.changed.fire()
