@@ -68,3 +68,21 @@ A beginning selects these rules by the field `by_loads`, and an expiry by `notes
 
 `tests/inputs/test_random_exports.py` draws mixed ops, repeats under new ids and file names, corrections that change the op or the keys, compaction, lost parts and killed
 loaders. A plain model says which option each load needs, and which rows and items the site has after each step.
+
+`benchmarks/week_of_exports.py` ran a week at six sites of real nodes on Gowalla's check-ins, with 20 parts and Parquet's `_metadata` in every export. All 14 versions had the
+right number of rows and met the contract against exact PCA. The worst missed 0.0083% of the variance, and no mean was off by more than 5.7e-08.
+
+| mishap | daily lines, after a history by `--day-column` | full exports, from which 1% of the users leave each night |
+| --- | --- | --- |
+| absent, and then being written | 75 both times, then declared empty | the same |
+| it arrives after the next night | loaded | refused |
+| the last part is missing | 75 | 75 |
+| written twice into one folder | refused, and no change once the first write is gone | the same |
+| the lines of the history's last day, or of the last night | refused | not tried |
+
+The loader of 0.11.0 ran against these nodes too. They refused its full load that lacked 5 of 100 users, and its addition of a full load's lines, and took its sound loads.
+
+## Cost
+
+A full load of bare files has the nodes read the stored keys a second time. For 1e7 entries of 200,000 users at three nodes, they took 1.32, 1.34, 1.33 and 1.41 CPU seconds,
+and 1.25, 1.14, 1.29 and 1.08 with `--assume-whole`, run alternately. The whole command took 3.2 to 5.2 s and 3.0 to 4.2 s, on a machine with twice as much work as cores.

@@ -82,6 +82,9 @@ that would drop a user. In each case below, both histories have the same files, 
 | A loader of 0.10.0 seals a night whose export is absent, or adds a name that one user has. | An operator runs `rows seal --if-whole` or `dataset extend`, which send the same requests. | Upgrading the loader |
 | A loader before 0.8.0 makes a full load of files that lack a part. | A program stages a whole full load by the HTTP API. Neither sends a checksum. | The same |
 
+An erased user still counts for a new item. That one is a choice: the site's log is the same whether she had the name or another user with her tag, but the stored rows differ.
+Reading them would cost a pass over all rows on most nights. The name then has had two users, which is what the manual promises.
+
 ## Other cases in which the evidence is gone
 
 | case | why the site cannot decide |

@@ -340,9 +340,9 @@ def test_the_site_lets_no_earlier_loader_drop_a_user(site, export, monkeypatch, 
     with pytest.raises(Conflict, match=r"would drop their rows.* --assume-whole"):
         load(site, export(ALL[:-1]), day=day, seal="night", **asked)
     site.check(ALL)
-    assert site.sealed("night") and not site.ledger.open_loads
-    load(site, export(other := [(user, "b", 2) for user in USERS]), day=day, **asked)
-    site.check(other)
+    assert bool(site.sealed("night")) == ("correct" in asked), "the label waits for a full load"
+    load(site, export(other := [(user, "b", 2) for user in USERS]), day=day, seal="night", **asked)
+    site.check(other, site.cut(site.sealed("night").time_us))
 
 
 def test_bare_files_drop_no_user_who_came_just_after_the_loader_s_count(site, export, monkeypatch):

@@ -185,12 +185,12 @@ class Loads:
 
     @asynccontextmanager
     async def _refusing(self, dataset: str, ticket: str) -> AsyncIterator[None]:
-        """These loads leave all as it was if they are refused after their beginning."""
+        """A correction or night that is refused after its beginning leaves all as it was."""
         try:
             yield
         except Conflict:
             running = self._store.state.ledger(dataset).open_loads.values()
-            loads = (e.load for e in running if e.load.corrects or e.night or e.keeps_users)
+            loads = (each.load for each in running if each.load.corrects or each.night)
             if load := next((each for each in loads if each.ticket == ticket), None):
                 await self._store.table.propose(RefuseCorrection(dataset, load.id, ticket))
             raise
