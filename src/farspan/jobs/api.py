@@ -1,7 +1,7 @@
 """The requests and answers of the model and job endpoints."""
 
 from datetime import UTC, datetime
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 from msgspec.structs import replace
@@ -140,6 +140,10 @@ class Account(Struct, frozen=True, omit_defaults=True):
     def wan_bytes(self) -> int:
         return sum(sum(sent.values()) for sent in self.link_bytes.values())
 
+    def figures(self) -> dict[str, Any]:
+        """The fields that it gives a manifest."""
+        return {"seconds": self.seconds, "wan_bytes": self.wan_bytes, "link_bytes": self.link_bytes}
+
 
 class RefusedSubmission(Struct, frozen=True):
     """A submission that never became a job."""
@@ -254,6 +258,7 @@ class Sites(Struct, frozen=True, kw_only=True):
     disputes: list[Finding] = []  # over datasets and models that the sites do not share
     lost_erasures: list[Finding] = []  # by dataset: what this site must repeat before it resumes
     absence_consents: list[AbsenceConsent] = []  # this site's, while they last
+    secure: list[str] = []  # the members whose policy is that, so that no job may lack a site
 
 
 class Resume(Spec, frozen=True, kw_only=True):
