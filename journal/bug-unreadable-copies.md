@@ -17,6 +17,7 @@ listed none as short.
 | Audit ledger | The copy counts as empty, and is renamed to `.damaged` when another arrives. It stays listed, so an export fails if no node can read a segment. |
 | Site log | A failed read is damage, at a start and in the scrub, so the log is written afresh. |
 | `node.json` | The spare label stands in, and the bad one is written again. |
+| The notes that reveal a restore | They match nothing, so the other nodes decide whether the site was restored. |
 
 Messages, tiles, scratch files and the tap already took any error for a loss. Catalogues are stored as rows are.
 

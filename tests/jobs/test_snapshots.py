@@ -15,6 +15,7 @@ from farspan.node.api import Revoke
 from farspan.node.credentials import Credentials
 from farspan.sitelog.store import log_path
 from tests.jobs.stage import SITES, on_stage
+from tests.support.sectors import bad_sectors
 from tests.support.site import eventually
 
 
@@ -185,6 +186,18 @@ async def test_a_snapshot_on_new_machines_is_noticed(stage, monkeypatch):
     monkeypatch.setenv("CACHE_DIRECTORY", str(notes[0].parent.with_name("new cache")))
     await stage.start("b")
     await eventually(lambda: stage.table("b").history.losses, 30)
+
+
+@on_stage()
+async def test_one_node_s_notes_on_bad_sectors_are_written_again_and_are_no_restore(stage):
+    site = stage.cluster["b"]
+    notes = [site.data_dir("n1") / name for name in (restores.NOTE_FILE, restores.CACHE_NOTE_FILE)]
+    await eventually(lambda: all(note.exists() for note in notes))
+    inodes = {note.stat().st_ino for note in notes}
+    with bad_sectors(*notes):
+        await site.restart("n1")
+        await eventually(lambda: inodes.isdisjoint(note.stat().st_ino for note in notes), 30)
+    assert not (await stage.commit("j")).losses
 
 
 @on_stage()

@@ -18,7 +18,7 @@ from typing import BinaryIO, Literal
 from msgspec.structs import replace
 
 from farspan.concurrency import together, wait_at_most
-from farspan.disk import make_folder, write_durably
+from farspan.disk import is_lost, make_folder, write_durably
 from farspan.errors import Conflict, NotReady, Unavailable
 from farspan.jobs.choices import outweighs
 from farspan.jobs.commands import Restored
@@ -109,8 +109,8 @@ class Restores:
         self._passed = self._tidemark.read()
         self._backup_us = 0
         self._started_s, self._judged_s = monotonic(), math.inf
-        with contextlib.suppress(FileNotFoundError, ValueError):
-            self._backup_us, self._origin = int(self._doubt.read_bytes()), "copy"
+        with contextlib.suppress(ValueError):
+            self._backup_us, self._origin = int(_noted(self._doubt) or b""), "copy"
         site.host.from_copy = self._moved.exists()
         site.host.rpc.serve(ORIGIN, self._answer)
         site.host.rpc.serve(STORED, lambda _: asyncio.sleep(0, site.host.log.stored_time_us))
@@ -131,8 +131,8 @@ class Restores:
         if self._moved.exists():
             return "own"
         with self._log_file.open("rb") as log:
-            copied = self._note.exists() and self._note.read_bytes() != _identity(log)
-        noted = self._cache_note.read_bytes() if self._cache_note.exists() else b""
+            copied = _noted(self._note) not in (None, _identity(log))
+        noted = _noted(self._cache_note)
         moved = noted and self._cache and noted != self._cache  # its tidemark stayed behind
         return "copy" if copied or moved else "own"
 
@@ -235,6 +235,18 @@ class Restores:
 
 def _is_at(file: BinaryIO, path: Path) -> bool:
     return os.path.samestat(os.fstat(file.fileno()), path.stat())
+
+
+def _noted(path: Path) -> bytes | None:
+    """A note that cannot be read matches nothing, like a damaged one, so the other nodes decide."""
+    try:
+        return path.read_bytes()
+    except FileNotFoundError:
+        return None
+    except OSError as error:
+        if not is_lost(error):
+            raise
+        return b"unreadable"
 
 
 def _cache_identity() -> bytes:
