@@ -181,9 +181,7 @@ class Participant:
             await site.until(lambda: self._job.account)
         if account := self._job.account:
             await allowance.note_spent(site, self._job)
-            await self._amend(
-                seconds=account.seconds, wan_bytes=account.wan_bytes, link_bytes=account.link_bytes
-            )
+            await self._amend(**account.figures())
 
     async def _ask_how_it_ended(self) -> None:
         """After a loss. The job may have committed in the history that this site has lost."""
@@ -430,7 +428,7 @@ class Participant:
         if standing and standing.total and solution.privacy:
             self._total_privacy = allowance.total_with_absent(site, definition, standing.total)
         failpoint("jobs.before_hold")
-        await site.versions.hold(manifest, blocks)
+        await site.versions.hold(manifest, blocks, site.state.void_numbers(definition.model))
         await site.propose(Promise(self._name))
         failpoint("jobs.after_hold")
         if self._job.promised:
