@@ -212,6 +212,16 @@ class Jobs(Struct):
         later = (other for other in reversed(jobs) if other.cutoff_us > job.cutoff_us)
         return any(other.outcome and other.definition.model_name == model for other in later)
 
+    def void_numbers(self, model: Model) -> set[int]:
+        """Those that the model's present home gave to jobs that ended before they began."""
+        return {
+            job.definition.version
+            for job in (self.open | self.closed).values()
+            if job.outcome and not (job.plan or job.committed or job.forgotten)
+            if (own := job.definition.model).spec.name == model.spec.name
+            if (own.id, own.term) == (model.id, model.term)
+        }
+
     def highest_number(self, model: str) -> int:
         """The highest that this site has seen a job of the model have."""
         definitions = [job.definition for job in (self.open | self.closed).values()]
@@ -225,8 +235,15 @@ class Jobs(Struct):
             return Outcome("refused", f"{finding.cause}. {finding.advice}")
         return None
 
-    def check_caught_up(self) -> None:
-        if self.unasked:
+    def is_caught_up(self, without: tuple[str, ...] = ()) -> bool:
+        """For a job without some sites, the others' word will do, unless this site has a loss."""
+        if not set(self.unasked) <= set(without):
+            return False
+        is_sound = not self.history.open_loss() and self.membership.outvotes(self.unasked)
+        return not self.unasked or is_sound
+
+    def check_caught_up(self, without: tuple[str, ...] = ()) -> None:
+        if not self.is_caught_up(without):
             raise NotReady(
                 f"this site has yet to learn the datasets, models and version numbers that site "
                 f"{', '.join(self.unasked)} knows; that site must be reachable, and if it was "
