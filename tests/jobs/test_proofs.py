@@ -139,6 +139,20 @@ async def test_a_readmission_is_listed_with_purged_and_does_not_count_without(st
 
 
 @on_stage()
+async def test_a_readmission_is_asked_for_though_equal_ones_precede_and_follow_its_load(stage):
+    rows, yesterday = stage.rows["b"], TODAY - timedelta(1)
+    await rows.erase("d", ["ann"])
+    for name, day in ("first", TODAY), ("earlier", yesterday):
+        await rows.readmit("d", ["ann"], day, name, purged=True)
+    await stage.back_up("b")
+    await rows.readmit("d", ["ann"], TODAY, "second", purged=True)
+    await load(stage, "all", "ann", "bo", as_of=yesterday)
+    await rows.readmit("d", ["ann"], TODAY, "third", purged=True)
+    await lose(stage)
+    assert "dataset d: readmission second from" in await listed(stage)
+
+
+@on_stage()
 async def test_a_load_that_is_repeated_after_a_later_readmission_brings_no_lines_back(stage):
     rows = stage.rows["b"]
     await stage.back_up("b")

@@ -153,6 +153,7 @@ class _Judge:
             own = sorted([*own, *self._others["readmission", group[0].lines]], key=by_time)
             for each in (each for each, is_needed in zip(group, needed, strict=True) if is_needed):
                 alike = (e for e in own if (e.lines, e.purged) == (each.lines, each.purged))
+                alike = (e for e in alike if e.name == each.name or self._is_new(e, each))
                 if repeat := next(alike, None):
                     own.remove(repeat)
                 else:
