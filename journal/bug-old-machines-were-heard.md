@@ -14,7 +14,7 @@ A restored owner could do the same while the site that had its lost items was si
 | Send the epoch | A restore that the site declares itself need not raise it. |
 | **Send the confirmed epoch plus the number of losses** | Chosen. It changes only with a loss, and old machines always have less than their heirs have told. |
 
-**Fix.** A site refuses every call that claims less than it remembers, but for those that confirm an epoch, hand over notes or only read. It ignores such a caller's deletions and choices of a version.
+**Fix.** A site refuses every call that claims less than it remembers, but for those that confirm an epoch, hand over notes or only read. It ignores such a caller's consents, deletions and choices of a version.
 An owner with an open loss adds items only once every site has answered, as an heir does. A load's offered items wait for that.
 
 **Cost.** One byte a call. A declaration waits for one round trip if no site has answered in the last 5 s, and for 3.5 s at a site that was just cut off.

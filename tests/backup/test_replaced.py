@@ -17,7 +17,7 @@ from farspan.client.rows import RowsClient
 from farspan.client.versions import VersionsClient
 from farspan.errors import NotReady, Unavailable
 from farspan.jobs import declarations, history_sync
-from farspan.jobs.api import Resume
+from farspan.jobs.api import Resume, SiteChange
 from farspan.jobs.history import History, Mark, Remembered
 from farspan.jobs.history_sync import HistorySync
 from farspan.jobs.membership_sync import SHOW
@@ -313,12 +313,15 @@ async def test_no_site_takes_what_old_machines_declared_before_they_could_ask(
         services = old.services[await old.leader()]
         await Blocking(RowsClient(old.connect())).add_items("named", ["jazz"])
         await Blocking(JobsClient(old.connect())).delete_model("n")
+        change = SiteChange(action="retire", sites=("c",))
+        await Blocking(OperatorClient(old.connect())).consent(change, True)
         piece = await services.rows.export("named", 1)
         with pytest.raises(Unavailable, match="may have been replaced"):
             await services.border.call("a", declarations.DATASET, piece)
         assert not await services.jobs.site.ask_leader(SHOW, ["a"])
     assert await stage.rows["a"].catalogue("named") == ["x"]
-    assert not stage.table("a").membership.heard["b"].deleted_models
+    view = stage.table("a").membership.heard["b"]
+    assert not (view.deleted_models or view.consents)
 
 
 @on_stage()

@@ -18,7 +18,7 @@ from farspan.jobs import changes, lost_changes
 from farspan.jobs.changes import NOTED, SOURCES, Change, Kind, Span, by_time
 from farspan.jobs.commands import OweChanges
 from farspan.jobs.erasure_memory import ErasureMemory
-from farspan.jobs.notes import TIMEOUT_S, Notes, Page, Topic
+from farspan.jobs.notes import STRAYS, TIMEOUT_S, Notes, Page, Topic
 from farspan.jobs.site import SiteServices
 from farspan.jobs.state import drop_key
 from farspan.jobs.telling import Teller
@@ -26,7 +26,7 @@ from farspan.rows.state import FOREVER_US, Ledger
 from farspan.transport.api import Method
 
 LOADS, BATCHES, SETTLED, DROPPED = "loads", "batches", "settled", "dropped"
-STRAYS, PASSED = "strays", "passed"  # of replaced machines, before and after the site has heard
+PASSED = "passed"  # the `STRAYS` that the site has heard of
 TOPICS: dict[str, Kind] = {
     LOADS: "load",
     BATCHES: "batch",

@@ -80,8 +80,8 @@ class MembershipSync:
         return sorted(unaware)
 
     async def _answer(self, peer: str, view: View) -> View:
-        is_outdated = replaced.is_outdated(self._site.state.history, peer)
-        await self._hear(peer, view.with_deletions() if is_outdated else view)
+        if not replaced.is_outdated(self._site.state.history, peer):
+            await self._hear(peer, view)
         return await self._ready_view()
 
     async def _hear(self, peer: str, view: View) -> None:

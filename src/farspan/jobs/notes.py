@@ -11,12 +11,14 @@ from typing import Annotated, Any, Generic, NamedTuple, TypeVar
 from msgspec import Meta, Struct
 
 from farspan.concurrency import Backoff
+from farspan.jobs import replaced
 from farspan.jobs.site import SiteServices
 from farspan.jobs.telling import Teller
 from farspan.sitelog.table import Entry
 from farspan.transport.api import Method
 
 TABLE = "overlap_notes"  # after its first topic, which has no name
+STRAYS = "strays"  # the one topic that replaced machines may tell
 SENT = 4000  # of a topic, at one time
 KEPT = 2 * SENT  # so that there is room for all that a restored site tells, beside all that it lost
 NOTE_BYTES = 224  # at most
@@ -91,6 +93,8 @@ class Notes:
         await self.table.propose(Drop(_key(peer, source), notes))
 
     async def _hear(self, peer: str, pages: Pages) -> None:
+        if pages.keys() != {STRAYS}:
+            replaced.check_current(self._site.state.history, self._site.name, peer)
         for topic, notes in pages.items():
             key, whole = _key(peer, topic), topic in self.topics and self.topics[topic].whole
             await self.table.propose(Put(key, notes) if whole else (key, notes))
