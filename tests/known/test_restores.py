@@ -5,7 +5,7 @@ from contextlib import suppress
 
 from farspan.errors import Conflict, NotReady
 from farspan.jobs.change_memory import BATCHES
-from farspan.jobs.notes import Notes
+from farspan.jobs.changes import SOURCES
 from tests.backup.conftest import store  # noqa: F401
 from tests.backup.staged import backups, copies_in_log
 from tests.jobs.conftest import by_snapshot  # noqa: F401
@@ -42,7 +42,7 @@ async def test_missing_a_deletion_of_0_4_0_is_no_loss(stage):
 async def test_a_batch_of_the_last_moment_is_asked_for(stage, monkeypatch):
     await stage.back_up("b")
     with monkeypatch.context() as patch:
-        patch.setattr(Notes, "send", lambda *_: asyncio.Event().wait())
+        patch.setitem(SOURCES, "batch", lambda *_: [])  # as if the site died before its telling
         await stage.put("b", "last")
         await lose(stage)
     await refused_for(stage, "batch last")
