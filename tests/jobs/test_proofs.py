@@ -16,6 +16,8 @@ from farspan.jobs.change_memory import BATCHES, LOADS
 from farspan.rows.api import Dataset, Quarantine
 from farspan.rows.state import Ledger
 from farspan.steady import Span
+from tests.backup.conftest import store  # noqa: F401
+from tests.backup.staged import backups, wipe
 from tests.jobs.stage import Blocking, on_stage
 from tests.jobs.test_lost_erasures import lose, resume
 from tests.jobs.test_lost_loads import kept, load, noted, patient, refused  # noqa: F401
@@ -117,6 +119,21 @@ async def test_a_second_loss_during_the_repeats_asks_for_each_change_once_and_in
     await load(stage, "other", "u", op="add", replay=True)
     await lose_again(stage)
     await refused(stage, "load a", "load b", "load c")
+
+
+@on_stage()
+async def test_a_lost_repeat_is_not_asked_for_if_the_next_restore_has_its_original(stage, store):  # noqa: F811
+    older = (await backups(stage, "b").back_up(store)).backup
+    await load(stage, "monday", "u")
+    await backups(stage, "b").back_up(store)
+    await load(stage, "tuesday", "u", "v")
+    await wipe(stage, "b")
+    await backups(stage, "b").restore(store, backup=older.name)
+    await refused(stage, "load monday", "load tuesday")
+    await load(stage, "monday", "u", replay=True)
+    await wipe(stage, "b")
+    await backups(stage, "b").restore(store)
+    await refused(stage, "load tuesday")
 
 
 @on_stage()

@@ -48,14 +48,16 @@ async def _owed(site: SiteServices, notes: list[Change]) -> Owed:
     unplaced, dues = placed.pop("", []), {}
     restamped: dict[str, dict[Note, Note]] = {}
     for name, own in sorted(placed.items()):
-        erasures = list(restamped.setdefault(name, _restamped(site, name, own)).values())
-        past = settled, erasures, open_us, restored_us
+        restamped[name] = _restamped(site, name, own, open_us)
+        past = settled, list(restamped[name].values()), open_us, restored_us
         recovering = Recovering(site.back_since_us(), today, *past)
         dues[name] = await site.host.io(stand_ins.missing, ledgers[name], own, recovering)
     return Owed({name: each for name, each in dues.items() if each}, unplaced, restamped)
 
 
-def _restamped(site: SiteServices, name: str, lost: Iterable[Change]) -> dict[Note, Note]:
+def _restamped(
+    site: SiteServices, name: str, lost: Iterable[Change], open_us: set[int]
+) -> dict[Note, Note]:
     """The owed erasures and readmissions, each with a stamp that fits those of the lost loads.
 
     They keep their first stamps through every loss, and loads get those of their repeats. Only
@@ -67,7 +69,9 @@ def _restamped(site: SiteServices, name: str, lost: Iterable[Change]) -> dict[No
     back_us = site.back_since_us()
     made_us = {n.request: n.time_us for each in lists for n in each.notes if not n.overrules}
     made_us |= {note.request: note.time_us for note in own if note.time_us <= back_us}
-    readmitted_us = {(e.name, e.lines): e.time_us for e in lost if e.kind == "readmission"}
+    readmissions = (each for each in lost if each.kind == "readmission")
+    first_last = sorted(readmissions, key=lambda each: each.loss_us not in open_us)
+    readmitted_us = {(each.name, each.lines): each.time_us for each in first_last}
     notes = merged(lists).notes
     sure_us = [readmitted_us.get((n.id, lines_of_readmission(n.digest)), 0) for n in notes]
     most_us = list(accumulate((us or FOREVER_US for us in reversed(sure_us)), min))[::-1]

@@ -64,26 +64,39 @@ def _distinct(notes: Iterable[Change]) -> list[Change]:
     return sorted(found.values(), key=by_time)
 
 
-def _originals(lost: list[Change], open_us: Collection[int]) -> list[Change]:
+def _originals(lost: list[Change], held: list[Change], open_us: Collection[int]) -> list[Change]:
     """Without the repeats from a recovery that was lost before it ended."""
 
     def effect_of(each: Change) -> object:
         mark = each.kind == "quarantine" and each.name
         return each.lines, bool(each.full_since_us), each.purged, mark
 
-    found, last = [], dict[object, object]()
+    found, last, kept = [], dict[object, object](), {(_id(e), effect_of(e)) for e in held}
     made, repeated = Counter[object](), Counter[object]()  # the second by recovery too
     for each in sorted(lost, key=lambda each: each.loss_us in open_us):
-        effect, may_repeat = effect_of(each), each.loss_us in open_us
+        effect = effect_of(each)
         is_repeat = bool(each.name or not each.named) and last.get(_id(each)) == effect
-        if may_repeat and repeated[each.loss_us, effect] < made[effect]:
-            is_repeat = True
-        repeated[each.loss_us, effect] += may_repeat
+        if each.loss_us in open_us:
+            if (_id(each), effect) in kept:  # this restore has its original
+                continue
+            is_repeat |= repeated[each.loss_us, effect] < made[effect]
+            repeated[each.loss_us, effect] += 1
         if not is_repeat:
             found.append(each)
             last[_id(each)] = effect
             made[effect] += 1
     return sorted(found, key=by_time)
+
+
+def _own_changes(ledger: Ledger, lost: list[Change], back_us: int) -> list[Change]:
+    """Oldest first. Of the batches, only those that can stand in for a lost one."""
+    everything = Span(most=FOREVER_US)
+    since = everything._replace(after_us=min(lost[0].time_us, back_us))
+    older = (ledger.receipts.get(each.name) for each in lost if each.kind == "batch")
+    own = [changes.of_batch(each) for each in older if each and each.time_us <= since.after_us]
+    for kind, source in changes.SOURCES.items():
+        own += source(ledger, since if kind == "batch" else everything)
+    return sorted(own, key=by_time)
 
 
 def _id(change: Change) -> tuple[str, str | bytes]:
@@ -96,21 +109,15 @@ class _Judge:
         self._ledger, self._all_lost, self._site = ledger, lost, site
         self._left_out = LeftOut(ledger.bars, site.erasures)
         self._erased = sum(bar.keys for bar in ledger.bars if not bar.from_day)
-        originals = _originals(lost, site.open_us)
+        self._own = _own_changes(ledger, lost, site.back_us)
+        held = [each for each in self._own if each.time_us <= site.back_us]
+        originals = _originals(lost, held, site.open_us)
         self._lost = defaultdict[object, list[Change]](list)  # by day, or else by kind
         last = {_id(each): each for each in originals}
         for each in (each for each in originals if last[_id(each)] is each):
             self._lost[each.day if each.kind in ("load", "batch") else each.kind].append(each)
         self._dropped_us = _dropped_us(originals)
         self._lost_lines = {(_id(each), each.lines) for each in lost}
-
-        everything = Span(most=FOREVER_US)
-        since = everything._replace(after_us=min(lost[0].time_us, site.back_us))
-        older = (ledger.receipts.get(each.name) for each in lost if each.kind == "batch")
-        self._own = [changes.of_batch(r) for r in older if r and r.time_us <= since.after_us]
-        for kind, source in changes.SOURCES.items():
-            self._own += source(ledger, since if kind == "batch" else everything)
-        self._own.sort(key=by_time)
         self._own_dropped_us = _dropped_us(self._own)
         self._named = defaultdict[object, list[Change]](list)  # under the id of a lost change
         self._others = defaultdict[object, list[Change]](list)  # by their lines
