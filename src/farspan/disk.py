@@ -2,6 +2,7 @@
 
 import errno
 import os
+import re
 import shutil
 import statistics
 import threading
@@ -12,14 +13,16 @@ from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
 from typing import Any
+from weakref import WeakValueDictionary
 
-from farspan.errors import Unavailable
+from farspan.errors import BadInput, Unavailable
 from farspan.failpoints import failpoint, level
 
 TEMP_SUFFIX = ".tmp"
 LEAST_RESERVE_BYTES = 2 * 2**20
 
-_making_folders = threading.RLock()
+_folder_locks = WeakValueDictionary[Path, threading.Lock]()
+_choosing_lock = threading.Lock()
 _released: set[Path] = set()  # folders whose reserve was given up, so that `disk.full` spares them
 _writing: dict[object, tuple[Path, float]] = {}  # the writes that are under way, and since when
 _written = deque[tuple[Path, float]](maxlen=32)  # the last writes, and the seconds that each took
@@ -141,7 +144,9 @@ def write_atomically(path: Path, *buffers: Any) -> None:
 
 def make_folder(folder: Path) -> None:
     """Create a folder and its parents so that they survive a power cut."""
-    with _making_folders:  # or another thread could find it, and use it before it is synced
+    with _choosing_lock:  # each folder has its own, so that a store that hangs holds up no disk
+        lock = _folder_locks.setdefault(folder, threading.Lock())
+    with lock:  # or another thread could find it, and use it before it is synced
         if not folder.is_dir():
             make_folder(folder.parent)
             folder.mkdir(exist_ok=True)
@@ -150,6 +155,15 @@ def make_folder(folder: Path) -> None:
             except OSError:
                 folder.rmdir()
                 raise
+
+
+def check_local(path: str | Path) -> None:
+    """A URL as a path would be a local folder such as `s3:`, where nobody looks."""
+    if re.match(r"[A-Za-z][A-Za-z0-9+]+:(/|$)", os.fspath(path)):
+        raise BadInput(
+            f"{path} looks like a URL, but this is written only to a local path; "
+            "write it there, and copy it to the store"
+        )
 
 
 def sync_path(path: Path) -> None:

@@ -193,10 +193,17 @@ class Making:
             )
 
     async def _make_room(self, snapshot: Snapshot, time_us: int) -> None:
-        """A store that is too full for this backup must still lose those that are due to go."""
-        own = await self._run(
-            lambda: {each.item.file_name(self._secret) for each in self._files_of(snapshot)}
-        )
+        """A store that is too full for this backup must still lose those that are due to go.
+
+        It spares all that this backup could reuse, since a later leader may be reusing it by then.
+        """
+
+        def names(ledger: Mapping[str, Item]) -> set[str]:
+            items = [each.item for each in self._files_of(snapshot)]
+            items += *map(_table_item, snapshot.tables.values()), *ledger.values()
+            return {item.file_name(self._secret) for item in items}
+
+        own = await self._run(names, await self._ledger_items())
         for name in await self._pruning.prune(time_us, False, own):
             self._stored.pop(name, None)
 
@@ -213,8 +220,7 @@ class Making:
         await self._upload_files(snapshot)
         tables = {}
         for name, dump in snapshot.tables.items():
-            digest = await self._run(hashlib.sha256, dump)
-            tables[name] = item = Item("table", digest.hexdigest())
+            tables[name] = item = await self._run(_table_item, dump)
             if not await self._is_stored(item):
                 await self._put(item, dump)
         index, time_us = snapshot.entry
@@ -269,16 +275,18 @@ class Making:
 
     async def _upload_ledger(self) -> dict[str, Item]:
         """After the tables, so that it has the line of every message that they account for."""
-        host, segments = self._host, self._site.services.border.segments
-        await host.rpc.call(host.config.node, FLUSH, None)
-        items = {}
-        for segment, (length, _) in (await segments.longest()).items():
-            items[segment] = item = Item("ledger", f"{segment} {length}")
+        await self._host.rpc.call(self._host.config.node, FLUSH, None)
+        segments, items = self._site.services.border.segments, await self._ledger_items()
+        for segment, item in items.items():
             if not await self._is_stored(item):
-                if len(lines := await segments.read(segment)) < length:
+                if len(lines := await segments.read(segment)) < item.length:
                     raise Unavailable(f"segment {segment} of the audit ledger is being repaired")
-                await self._put(item, lines[:length])
+                await self._put(item, lines[: item.length])
         return items
+
+    async def _ledger_items(self) -> dict[str, Item]:
+        longest = await self._site.services.border.segments.longest()
+        return {name: Item("ledger", f"{name} {length}") for name, (length, _) in longest.items()}
 
     async def _is_stored(self, item: Item) -> bool:
         if (name := item.file_name(self._secret)) not in self._stored:
@@ -310,3 +318,7 @@ class Making:
         failpoint("backup.before_manifest")
         self._repository.write(MANIFESTS, manifest.name, manifest.stored())
         failpoint("backup.after_manifest")
+
+
+def _table_item(dump: bytes) -> Item:
+    return Item("table", hashlib.sha256(dump).hexdigest())

@@ -50,7 +50,7 @@ class Pruning:
             await self._run(repository.delete, MANIFESTS, name)
             self.pruned.append(name)
         unused = (await self._unused(released)).difference(spared)
-        await self._log.sync()  # a leader that was replaced learns so, and stops
+        await self._log.sync()  # or the files may be those of a later leader's backup
         failpoint("backup.before_prune")
         left = set(unused)
         await together(self._delete(left) for _ in range(THREADS))
@@ -83,4 +83,6 @@ class Pruning:
 
     async def _delete(self, names: set[str]) -> None:
         while names:
-            await self._run(self._repository.delete, FILES, names.pop())
+            name = names.pop()
+            await self._log.sync()  # a leader that was replaced learns so, and stops
+            await self._run(self._repository.delete, FILES, name)

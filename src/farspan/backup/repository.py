@@ -73,12 +73,19 @@ class Repository:
         return {name: size for name, size in listed.items() if _OWN_FILE.fullmatch(name)}
 
     def read(self, folder: str, name: str) -> memoryview:
+        """A file server that is away gives the error of a bad sector too, but for all files."""
         with self._access("read"):
-            try:
-                with self._system.open_input_file(f"{self._root}/{folder}/{name}") as file:
-                    return memoryview(file.read_buffer()).cast("B")
-            except FileNotFoundError:
-                raise NotFound(f"{self.shown(folder, name)} is missing") from None
+            for _ in range(2):
+                try:
+                    with self._system.open_input_file(f"{self._root}/{folder}/{name}") as file:
+                        return memoryview(file.read_buffer()).cast("B")
+                except FileNotFoundError:
+                    raise NotFound(f"{self.shown(folder, name)} is missing") from None
+                except OSError as error:
+                    if error.errno != errno.EIO:
+                        raise
+                    self._list(f"{self._root}/{MANIFESTS}")
+        raise BadInput(f"{self.shown(folder, name)} is damaged: reading it gives an I/O error")
 
     def write(self, folder: str, name: str, *buffers: Any) -> None:
         """Durably, and whole or not at all. Pyarrow promises neither for a folder."""

@@ -217,8 +217,8 @@ def get(repository: Repository, secret: bytes, item: Item) -> bytes:
 
 def is_intact(repository: Repository, secret: bytes, item: Item) -> bool:
     try:
-        item.decrypt(secret, repository.read(FILES, item.file_name(secret)))
-    except (keys.Damaged, NotFound):
+        get(repository, secret, item)
+    except (BadInput, NotFound):
         return False
     return True
 
