@@ -181,7 +181,7 @@ class Guarantee(Struct, frozen=True):
 
     epsilon: float
     delta: float
-    complete: bool  # False: it lacks jobs of earlier releases, or a message that a restore forgot
+    complete: bool  # False: it lacks jobs without noise or of earlier releases, or a lost message
 
     def __str__(self) -> str:
         if not (self.complete or self.epsilon):

@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from farspan import Client
 from farspan.errors import Refused
 from farspan.failpoints import Trap
 from farspan.sim.federation import Federation
@@ -113,3 +114,26 @@ def test_a_change_of_masks_before_the_first_payment_commits_no_garbage(tmp_path)
         fed.start("b")
         with pytest.raises(Refused, match=r"site b.* another policy"):
             run.wait(job)
+
+
+def test_a_leader_whose_file_lacks_the_site_s_epsilon_spends_nothing(tmp_path):
+    with Federation(tmp_path, ["a", "b"], wan=None, threads=1) as fed:
+        run = new_run(fed)
+        config = json.loads(fed.layout.config_file.read_text())
+        config["sites"]["b"]["epsilon"] = 4
+        fed.layout.config_file.write_text(json.dumps(config))
+        fed.restart("b", next(node for node in fed.nodes("b") if node != fed.leader("b")))
+        fed.wait_ready()
+        with pytest.raises(Refused, match=r"site b: node n\d has a stricter `epsilon`"):
+            run.fit(SolverSettings(max_privacy_cost=1))
+
+
+def test_a_total_epsilon_is_not_complete_after_a_job_without_noise(fed):
+    (run := new_run(fed)).fit(SolverSettings(rounds=3))
+    change_policy(fed)
+    fed.restart("b")
+    fed.wait_ready()
+    client = Client(fed.connect("b"))
+    model = run.fit(SolverSettings(max_privacy_cost=1))
+    total = until(lambda: client.model(model.name, model.version).manifest.total_privacy, 60)
+    assert total.epsilon > 0 and not total.complete

@@ -206,6 +206,7 @@ class Books(Account):
 
     whole: Account = field(default_factory=Account)  # of mu squared, for a whole row
     complete: bool = False  # every job on the dataset is in `whole`
+    exposed: bool = False  # some job has had this site's rows without its noise
     shared: bool = False  # they are part of the site's ledger
     window_days: int = 0  # the longest that the dataset has had
     nights: float = 0.0  # that were paid for since the latest renewal

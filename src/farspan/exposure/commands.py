@@ -62,13 +62,20 @@ class Assign(Struct, tag=True):
     shared: bool
 
 
+class Expose(Struct, tag=True):
+    """A job sends this site's sums without noise, so that no epsilon covers its rows."""
+
+    dataset: str
+    at_all_sites: bool
+
+
 class Note(Struct, tag=True):
     dataset: str
     model: str
     bounded: Bounded
 
 
-Command = Pay | Renew | Recover | Assign | Note | Meet | Forget
+Command = Pay | Renew | Recover | Assign | Expose | Note | Meet | Forget
 
 
 def apply(site: dict[str, Books], command: Command, entry: Entry) -> None:
@@ -100,6 +107,10 @@ def apply(site: dict[str, Books], command: Command, entry: Entry) -> None:
             books.revision += 1
             for theirs in site.values():
                 theirs.twins.pop(name, None)
+        case Expose(_, at_all_sites):
+            books = site.setdefault(name, Books.new())
+            books.exposed = True
+            books.complete &= not at_all_sites
         case Note(_, model, bounded):
             site.setdefault(name, Books.new()).bounded[model] = bounded
         case Meet(_, sample):

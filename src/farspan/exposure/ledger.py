@@ -111,7 +111,8 @@ class Ledger:
         """Of all jobs ever, for a user who had the same row in each."""
         books = self.members.values()
         paid = math.fsum(amount for each in books for amount in each.whole.paid.values())
-        return Guarantee(epsilon_of(paid), DELTA, all(each.complete for each in books))
+        complete = all(each.complete and not each.exposed for each in books)
+        return Guarantee(epsilon_of(paid), DELTA, complete)
 
     def nightly_jobs(self, model: str) -> int:
         """Into how many parts a night's pace is cut, to give this model's."""

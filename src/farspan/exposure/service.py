@@ -1,6 +1,7 @@
 """Keeps the privacy budget in the site log, and serves the requests that change it."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 from datetime import date, timedelta
 from functools import partial
@@ -13,9 +14,9 @@ from farspan.errors import Refused
 from farspan.exposure import pacing
 from farspan.exposure.api import Bounded, Spending, Standing
 from farspan.exposure.books import NO_DAY, Bill, Books, Purpose, Statement, Witnessed
-from farspan.exposure.commands import Assign, Command, Note, Pay, Recover, Renew, apply
+from farspan.exposure.commands import Assign, Command, Expose, Note, Pay, Recover, Renew, apply
 from farspan.exposure.earlier import Forget
-from farspan.exposure.ledger import Ledger, Window
+from farspan.exposure.ledger import Ledger, Limit, Window
 from farspan.failpoints import failpoint
 from farspan.rows.expiry import day_of
 from farspan.rows.service import RowService
@@ -40,7 +41,7 @@ class Budget:
     def __init__(self, host: Host, rows: RowService) -> None:
         self._host, self._rows, config = host, rows, host.config
         self.enforced = config.policy in NOISY
-        self._limits = pacing.limits_of(config.exposure_limit, config.epsilon) * self.enforced
+        self.limits = pacing.limits_of(config.exposure_limit, config.epsilon) * self.enforced
         self._table = host.log.table("exposure", dict[str, Books], Command, {}, apply)
         self.spread: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
         """Gives the other sites a moment to take this one's `statements`."""
@@ -54,7 +55,7 @@ class Budget:
 
     def standing(self, dataset: str) -> Standing | None:
         """Today's, unless the site adds no noise."""
-        return pacing.standing(self._ledger(dataset), self._limits) if self.enforced else None
+        return pacing.standing(self._ledger(dataset), self.limits) if self.enforced else None
 
     def sharing(self, dataset: str) -> set[str]:
         """The datasets of its ledger, also those that have had no job yet."""
@@ -83,7 +84,7 @@ class Budget:
         if not self.enforced:
             return Offer(None, repeated)
         try:
-            return Offer(pacing.offer(ledger, self._limits, purpose, ahead, restart), repeated)
+            return Offer(pacing.offer(ledger, self.limits, purpose, ahead, restart), repeated)
         except Refused as error:
             if repeated:  # if it is none, its first new release is refused
                 return Offer(repeated, repeated)
@@ -124,7 +125,7 @@ class Budget:
     ) -> None:
         ledger = self._ledger(cut.dataset, cut)
         window, days = ledger.window, self._rows.days(cut.dataset)
-        limits = self._limits
+        limits = self.limits
         if not (bill.purpose.warm or restart):
             limits = [pacing.with_nights_kept(ledger, limit) for limit in limits]
         command = Pay(
@@ -160,6 +161,23 @@ class Budget:
         if self._host.config.rehearsal_seed is not None:
             return b""
         return Purpose.of(model, settings, start, self._rows_in(cut)).identity
+
+    async def expose(self, dataset: str, allowance: Allowance) -> None:
+        """Before a job sends anything. A later policy's total epsilon cannot be complete."""
+        books, at_all_sites = self._table.state.get(dataset, Books.new()), not allowance.usual
+        if not self.enforced and (not books.exposed or (at_all_sites and books.complete)):
+            await self._table.propose(Expose(dataset, at_all_sites))
+
+    def check_limits(self, leader: str, limits: list[Limit]) -> None:
+        """The leader pays by its own file, which must not undo what this node's says."""
+        given = {limit.whole: limit.most for limit in limits}
+        if any(given.get(own.whole, math.inf) > own.most for own in self.limits):
+            config = self._host.config
+            raise Refused(
+                f"site {config.site}: node {config.node} has a stricter `epsilon` or "
+                f"`exposure_limit` than node {leader}, which leads. Give all of that site's nodes "
+                "the same settings and restart them, then submit again"
+            )
 
     async def note(self, model: ModelSpec, bounded: Bounded) -> None:
         await self._table.propose(Note(model.dataset, model.name, bounded))
@@ -236,7 +254,7 @@ class Budget:
         """A job among other sites has other noise, so it is no repeat."""
         ledger = self._ledger(model.dataset, cut)
         site = self._host.config.policy, self._host.log.arithmetic(), *absent
-        terms = self._limits, ledger.renewal, ledger.own.shared
+        terms = self.limits, ledger.renewal, ledger.own.shared
         return Purpose.of(model, settings, start, (self._rows_in(cut), site), terms)
 
     def _rows_in(self, cut: Cut) -> object:

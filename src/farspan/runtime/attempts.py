@@ -13,6 +13,7 @@ from farspan.border.exchange import Exchange
 from farspan.border.messages import MessageName
 from farspan.concurrency import first_of, together
 from farspan.errors import Unavailable
+from farspan.exposure.pacing import limits_of
 from farspan.rows.service import RowService
 from farspan.runtime.calls import BEHIND, OPEN, Assignment
 from farspan.runtime.estimate import usual_rounds
@@ -154,6 +155,7 @@ class Attempts:
     ) -> tuple[NodeSite, Program]:
         """Open an attempt on every node that will take it."""
         log, members, leader = self._host.log, self._host.log.members(), self._host.config.node
+        config = self._host.config
         threads = {n: log.node_info(n).threads for n in sorted(members) if log.has_joined(n)}
         threads = spare_gateway(threads, first_leader)
         up = [node for node in log.live() if not members[node].draining] or log.live()
@@ -166,6 +168,7 @@ class Attempts:
             assignment = Assignment(
                 order=self._order,
                 policy=policy,
+                limits=limits_of(config.exposure_limit, config.epsilon),
                 log_index=self._log_index,
                 attempt=secrets.randbits(62),
                 leader=leader,

@@ -6,6 +6,7 @@ import numpy as np
 from msgspec import Struct
 
 from farspan.border.messages import MessageName
+from farspan.exposure.ledger import Limit
 from farspan.runtime.order import Order
 from farspan.runtime.trace import Path
 from farspan.transport.rpc import Method
@@ -18,6 +19,7 @@ class Assignment(Struct, frozen=True, kw_only=True):
 
     order: Order
     policy: bytes  # that the job began under at this site, as JSON
+    limits: list[Limit] = []  # of the privacy budget, in the leader's configuration
     log_index: int  # by which the site log has the job, its cut and the site's secret
     attempt: int
     leader: str

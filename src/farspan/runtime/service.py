@@ -94,6 +94,7 @@ class Engine:
     ) -> Result:
         """Do this site's part of a job, through any failure of its nodes. Call it on the leader."""
         await self._secret.establish()
+        await self.budget.expose(order.cut.dataset, order.allowance)
         shards = partial(self.tiles.likely_shards, order.cut)
         attempts = Attempts(
             self._host,
@@ -180,6 +181,7 @@ class Engine:
                 "job began under, and one result cannot mix two. Give all of that site's nodes "
                 "the same policy and restart them, then submit again"
             )
+        self.budget.check_limits(assignment.leader, assignment.limits)
         if config.policy == "secure" and not order.secure:
             raise Refused(
                 f"site {config.site} has become secure since the job was planned without masks; "
