@@ -110,6 +110,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 
 <details><summary>Bugs</summary>
 
+- [One node's old configuration voided a site's `epsilon`](bug-one-node-s-file-voided-epsilon.md)
+- [The total epsilon omitted jobs without noise](bug-the-total-epsilon-omitted-exact-jobs.md)
 - [The same rows got a fresh budget under another name or day](bug-budget-by-name.md)
 - [Exposure was spent unasked, and refunded by a restore](bug-exposure-spent-unasked.md)
 - [A restore refunded exposure after jobs that another site had refused](bug-refund-after-refused-jobs.md)
@@ -527,6 +529,9 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [An erasure from all datasets missed one that a restore had lost](bug-erasure-from-all-missed-a-dataset.md)
 - [One backup by clocks that were behind had all earlier ones pruned](bug-slow-clocks-pruned-backups.md)
 - [The repeat of a deleted dataset's erasure looked like a new one](bug-repeated-erasure-looked-new.md)
+- [A paused leader pruned files of its successor's backup](bug-a-paused-leader-pruned-a-finished-backup.md)
+- [A backup folder that hung stopped the site](bug-a-hung-store-stopped-the-site.md)
+- [A bad sector in the store blocked backups and restores](bug-a-bad-sector-in-the-store.md)
 - [A store's refusals passed for outages, or failed a finished restore](bug-a-store-s-refusals.md)
 - [The audit ledger hid the gap that a restore leaves](bug-the-audit-ledger-hid-its-gap.md)
 - [A wiped home answered a renewal before it knew of its loss](bug-a-wiped-home-renewed.md)
@@ -578,6 +583,17 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A plain rollback chose a version that had been rolled back before 0.2.0](bug-rollback-to-a-left-version.md)
 - [SIGTERM during an export left no model](bug-signal-during-export.md)
 - [Aligned scores and drift followed the number of users](bug-units-follow-the-users.md)
+- [A running client kept the addresses of removed nodes](bug-clients-kept-old-addresses.md)
+- [The model object scored an item that was bought and refunded](bug-readers-summed-inexactly.md)
+- [New items made every user an outlier](bug-new-items-made-every-user-an-outlier.md)
+- [One negative value stopped every run of `score`](bug-one-refund-stopped-all-scores.md)
+- [A copy that the store dropped left scores without a part](bug-a-dropped-copy-left-scores-short.md)
+- [`--out s3://...` wrote to a local folder](bug-a-url-became-a-local-folder.md)
+- [Named tuples lost items](bug-named-tuples-lost-items.md)
+- [Standardised picks were wrong in extreme units](bug-picks-in-extreme-units.md)
+- [`fit --evaluate` named a winner though no model was fitted](bug-evaluate-without-a-model.md)
+- [A pinned model needed the keepers for its names](bug-pinned-names-needed-the-keepers.md)
+- [The reader's package crashed on an erasure](bug-the-reader-s-package-crashed-on-an-erasure.md)
 - [Null figures were read as numbers](bug-null-figures-were-read-as-numbers.md)
 - [Held-back versions turned good, and "latest" stuck](bug-verdicts-of-versions.md)
 

@@ -117,3 +117,11 @@ def test_a_trial_does_not_keep_the_garbage_of_the_last_one(tmp_path, monkeypatch
     finally:
         gc.unfreeze()
     assert alive == [0, 0, 0]
+
+
+def test_no_verdict_is_given_if_every_trial_was_refused(tmp_path):
+    rows = users(400).tolil()
+    rows[:20, 599] = -1
+    files = saved(tmp_path, rows.tocsr(), users(200, seed=1))
+    done = farspan("fit", "-k", 4, "--evaluate", "--values", "log1p", *files)
+    assert done.returncode == 3 and "every trial was refused" in done.stderr

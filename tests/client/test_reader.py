@@ -71,3 +71,14 @@ def test_the_lock_file_fits_both_distributions():
     for wanted in map(Requirement, FULL["dependencies"] + READER["dependencies"]):
         version = locked.get(canonicalize_name(wanted.name))
         assert version and version in wanted.specifier, f"{wanted}: run `make lock`"
+
+
+def test_a_reader_s_erasure_of_a_key_without_a_row_does_not_crash():
+    erases = """
+from types import SimpleNamespace
+from farspan.client.rows import _check_none_missed
+from farspan.rows.texts import Texts
+
+print(_check_none_missed(Texts.of(["ann"]), [SimpleNamespace(found=0, rows=1)]))
+"""
+    assert subprocess.check_output([sys.executable, "-c", ONLY_THE_READER_S + erases]) == b"None\n"

@@ -141,3 +141,23 @@ def test_long_picks_are_named_a_few_rows_at_a_time(monkeypatch):
     assert max(table["picks"].nbytes for table in tables) < 5000
     expected = [[items[at] for at in row if at >= 0] for row in picks]
     assert pa.concat_tables(tables)["picks"].to_pylist() == expected
+
+
+def test_a_copy_that_the_store_silently_drops_leaves_no_folder_that_looks_whole(
+    tmp_path, monkeypatch
+):
+    class Dropping(Objects):
+        def copy_file(self, source, target):
+            if "part-00001" not in target:
+                Objects(lambda: None).copy_file(source, target)
+
+    def use(system):
+        monkeypatch.setattr(score_folder, "locate", lambda path: File(system, path, str(path)))
+
+    use(Dropping(lambda: None))
+    with pytest.raises(Unavailable, match="has not copied part-00001"):
+        write(out := tmp_path / "out", 1)
+    assert not is_whole(out)
+    use(Objects(lambda: None))
+    write(out, 1)
+    assert is_whole(out)

@@ -28,7 +28,7 @@ from farspan.cli.progress import Steps
 from farspan.cli.signals import ended_by_signals
 from farspan.cli.sim import ShapeOptions, running
 from farspan.config import MIN_NODES
-from farspan.disk import writing_to
+from farspan.disk import check_local, writing_to
 from farspan.errors import BadInput, Refused, Unfinished
 from farspan.inputs.options import ReadOptions
 from farspan.jobs.api import JobRequest
@@ -299,6 +299,7 @@ def summary(manifest: dict[str, Any]) -> str:
 
 def _check_writable(out: Path) -> None:
     """Before the job rather than after it, and without making the folder."""
+    check_local(out)
     nearest = next(path for path in (out, *out.absolute().parents) if os.path.exists(path))
     try:
         tempfile.TemporaryFile(dir=nearest).close()

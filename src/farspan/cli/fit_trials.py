@@ -86,6 +86,8 @@ def run_trials(
         for standardise in (False, True)[: 1 + bool(weighting.powers[1])]:
             recalls = [split.recall(whole.truncated(each), standardise) for each in ks]
             trials.append(Trial(weighting, standardise, recalls))
+    if all(trial.refusal for trial in trials):
+        raise Refused(f"every trial was refused, the first because {trials[0].refusal}")
     steps.show("evaluating", 1.0, "done")
     return Trials(TOP, split.shown.shape[0], ks, split.recall_of_popularity(), trials)
 

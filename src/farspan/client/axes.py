@@ -20,7 +20,7 @@ from farspan.client.estimator import Doubles, FittedTransformer
 from farspan.client.export import Format, export
 from farspan.client.fitted import Fitted, ItemVectors, VectorRuns
 from farspan.client.matrices import Rows
-from farspan.disk import write_durably
+from farspan.disk import check_local, write_durably
 from farspan.errors import BadInput, Conflict
 from farspan.parameters import Floats, Parameters
 from farspan.rescaling import spread_unit, unit_by_variances, within
@@ -73,6 +73,7 @@ class Axes(NamedTuple):
 
     def save(self, path: str | Path) -> None:
         """Write one file, which `aligned_to` takes in place of this object."""
+        check_local(path)
         arrays = self._asdict()
         arrays["origin"] = np.frombuffer(msgspec.json.encode(self.origin), "u1")
         np.savez(buffer := io.BytesIO(), **arrays)

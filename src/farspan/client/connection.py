@@ -168,11 +168,13 @@ class Connection:
         self.close()
 
     def _is_reissued(self, used: Profile) -> bool:
-        """Whether the file has other keys for this site by now, which are then taken up."""
+        """Whether the file has other keys or nodes for this site by now, which are taken up."""
         with suppress(BadInput, Forbidden):
             settings = read_file(self._file, Profile)
             if settings != self._settings and _authorities(settings) & _authorities(used):
                 old, self._links = self._links, Links(self._file, settings)
+                if settings.addresses != self._settings.addresses:
+                    self.addresses = settings.addresses
                 self._settings = settings
                 old.close()
         return self._settings != used

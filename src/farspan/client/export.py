@@ -26,7 +26,7 @@ from farspan.client.saved import (
     VECTORS,
     names_digest,
 )
-from farspan.disk import writing_to
+from farspan.disk import check_local, writing_to
 from farspan.errors import BadInput
 from farspan.parameters import Floats
 from farspan.versions.api import figures
@@ -146,6 +146,7 @@ def _cleaning_up_first() -> Iterator[Callable[[], None]]:
 
 def make_output_folder(folder: Path) -> None:
     """A path that can never be a folder is bad input, which a scheduler should not retry."""
+    check_local(folder)
     try:
         folder.mkdir(parents=True, exist_ok=True)
     except (FileExistsError, NotADirectoryError, PermissionError) as error:

@@ -38,7 +38,7 @@ class SiteCatalogue:
     def __init__(self, connection: Connection, manifest: Manifest) -> None:
         self._meant = Meant(manifest.dataset_id, manifest.catalogue_digest)
         self._rows = RowsClient(connection, self._meant)
-        self._dataset = manifest.model.dataset
+        self._dataset, self._width = manifest.model.dataset, manifest.solution.columns
         self._known: dict[str, int] = {}
 
     @cached_property
@@ -48,7 +48,7 @@ class SiteCatalogue:
         return self._rows.dataset(self._dataset).catalogue_digest is not None
 
     def all(self) -> list[str]:
-        return self._rows.catalogue(self._dataset)
+        return list(self._rows.packed_catalogue(self._dataset, self._width))
 
     def names_of(self, columns: Sequence[int]) -> list[str]:
         distinct = list(set(columns))

@@ -1,5 +1,6 @@
 """Turns each form of rows that a model scores into one sparse matrix. Labels always count."""
 
+import math
 import re
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
@@ -17,6 +18,7 @@ Rows = Any
 with a column for each item, or a long table of users, items and values."""
 
 _LONG_WIDTH = 4  # columns: the user, the item, the value and a time
+_EXACT_WHOLE = 2**53
 _COLUMN_NUMBER = re.compile(r"[0-9]{1,18}")
 
 
@@ -29,7 +31,7 @@ def as_matrix(rows: Rows, names: ItemNames, allow_unknown: bool, pad: bool = Fal
     import scipy.sparse
 
     try:
-        matrix = scipy.sparse.csr_array(_read(rows, names, allow_unknown, pad))
+        matrix = scipy.sparse.csr_array(given := _read(rows, names, allow_unknown, pad))
         matrix.check_format(full_check=True)
     except BadInput:
         raise
@@ -42,12 +44,29 @@ def as_matrix(rows: Rows, names: ItemNames, allow_unknown: bool, pad: bool = Fal
     if width > names.width and not allow_unknown:
         raise BadInput(f"the rows have {width} columns, but the version has {names.width}")
     _check_wide_enough(width, names, pad)
+    if scipy.sparse.issparse(given) and not (
+        given.nnz == matrix.nnz and matrix.has_canonical_format
+    ):
+        matrix = _summed(given.tocoo())
     matrix.resize(matrix.shape[0], max(width, names.width))
-    matrix.sum_duplicates()
     matrix.eliminate_zeros()
     if len(bad := np.flatnonzero(~np.isfinite(matrix.data))):
         row = np.searchsorted(matrix.indptr, bad[0], side="right") - 1
         raise BadInput(f"row {row} has the value {matrix.data[bad[0]]}; it must be finite")
+    return matrix
+
+
+def _summed(entries: Any) -> Any:
+    """Exactly, as a load does it, so that a purchase and its refund leave no entry."""
+    matrix, values = entries.tocsr(), entries.data
+    if matrix.nnz == len(values) or not np.isfinite(size := np.abs(values).sum()):
+        return matrix
+    if size > _EXACT_WHOLE or (values % 1).any():
+        places = entries.row.astype(np.int64) * entries.shape[1] + entries.col
+        order = np.argsort(places, kind="stable")
+        bounds = np.flatnonzero(np.diff(places[order], prepend=-1, append=-1))
+        for entry in np.flatnonzero(np.diff(bounds) > 2).tolist():  # two are rounded only once
+            matrix.data[entry] = math.fsum(values[order[bounds[entry] : bounds[entry + 1]]])
     return matrix
 
 
@@ -157,6 +176,11 @@ def _labelled_rows(rows: Sequence[Any]) -> list[list[tuple[Any, Any]]] | None:
         if hasattr(row, "items"):
             return list(row.items())
         fields = getattr(row, "_fields", None) or getattr(row, "__fields__", None)  # or Spark's
+        if renamed := [name for at, name in enumerate(fields or ()) if name == f"_{at}"]:
+            raise BadInput(
+                f"the named tuples have lost an item's name, and call it {renamed[0]}; "
+                "pass the table itself, and not its `itertuples()`"
+            )
         return None if fields is None else list(zip(fields, row, strict=True))
 
     labelled = [found for found in map(pairs, rows) if found is not None]

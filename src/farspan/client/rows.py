@@ -1,6 +1,7 @@
 """Declaring datasets and loading rows at one site."""
 
 import itertools
+import math
 import re
 import secrets
 from collections.abc import Iterator, Sequence
@@ -170,9 +171,9 @@ class RowsClient:
         """Every item's name, by column."""
         return list(self.packed_catalogue(name))
 
-    def packed_catalogue(self, name: str) -> Texts:
-        """The same, without a Python object for each."""
-        return self._all_names(url("datasets", name, "items"))
+    def packed_catalogue(self, name: str, enough: float = math.inf) -> Texts:
+        """The same, without a Python object for each. It may stop once it has `enough`."""
+        return self._all_names(url("datasets", name, "items"), enough)
 
     def awaited_items(self, name: str) -> list[str]:
         """The names that loads at this site had entries for, and that the catalogue still lacks."""
@@ -441,9 +442,9 @@ class RowsClient:
             "PUT", path, answer, body=body, query=query, timeout_s=timeout_s, spread=spread
         )
 
-    def _all_names(self, path: str) -> Texts:
+    def _all_names(self, path: str, enough: float = math.inf) -> Texts:
         pages, headers = list[Texts](), {**self._headers, "Accept": PACKED_NAMES}
-        while not pages or len(pages[-1]):
+        while not pages or (len(pages[-1]) and sum(map(len, pages)) < enough):
             query = {"first": sum(map(len, pages))}
             reply = self._connection.request("GET", path, query=query, headers=headers)
             if reply.headers.get_content_type() == PACKED_NAMES:
@@ -514,8 +515,10 @@ def _check_none_missed(keys: Texts, receipts: Sequence[Receipt]) -> None:
     """Any text can be a key, so the erasure stands. Only a row proves that an odd key was meant."""
     if any(receipt.found == receipt.rows for receipt in receipts):
         return
-    from farspan.inputs.spelling import doubt_about_keys
-
+    try:
+        from farspan.inputs.spelling import doubt_about_keys
+    except ModuleNotFoundError:  # the reader's package has no pyarrow, and the erasure is saved
+        return
     if doubt := doubt_about_keys(keys):
         raise BadInput(
             f"erasure {receipts[0].batch_id} is saved, but it may have missed a user: {doubt}; "

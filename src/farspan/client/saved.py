@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from farspan import compatible
 from farspan.client.local import LocalVersion
+from farspan.client.package import check_full_package
 from farspan.errors import BadInput
 from farspan.parameters import Parameters
 from farspan.versions.api import Manifest
@@ -99,6 +100,7 @@ def _read_npy(
 
 
 def _read_parquet(folder: Path, manifest: Manifest) -> tuple[Parameters, list[str] | None]:
+    check_full_package("Loading a Parquet export")
     import pyarrow.parquet as pq
 
     table = pq.read_table(folder / "items.parquet")

@@ -182,6 +182,9 @@ class ScoreFolder:
                 copy(name, name)
                 failpoint("scores.in_commit")
             copy(ABOUT + turn, ABOUT)
+            # A store says "OK" before it copies, and Arrow takes a cut answer for success.
+            if lacking := {*parts, ABOUT}.difference(self._own_files(self._folder)):
+                raise Unavailable(f"the store has not copied {min(lacking)}; run this again")
             self._delete(self._folder, set(markers))
             copy(SUCCESS + turn, SUCCESS)
         with suppress(FileNotFoundError):  # that other run removes it too

@@ -19,7 +19,9 @@ from farspan.stores import is_disk_fault, is_outage
 
 COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
 VERSION_KEYS = ("ETag", "Last-Modified", "generation")  # as S3, Azure and Google call them
-URL = re.compile(r"(?P<scheme>[a-z][a-z0-9+]*://)(?P<keys>[^/@:]*:[^@]*@)?(?P<rest>[^?]*)(\?.*)?")
+URL = re.compile(
+    r"(?P<scheme>(?i:[a-z][a-z0-9+]*)://)(?P<keys>[^/@:]*:[^@]*@)?(?P<rest>[^?]*)(\?.*)?"
+)
 
 
 class State(NamedTuple):
@@ -139,7 +141,7 @@ class File:
 def shown(place: str | os.PathLike[str]) -> str:
     """A path or URL as messages may show it."""
     url = URL.fullmatch(os.fspath(place))
-    return url["scheme"] + url["rest"] if url else os.fspath(place)
+    return url["scheme"].lower() + url["rest"] if url else os.fspath(place)
 
 
 def locate(place: str | os.PathLike[str]) -> File:
@@ -148,6 +150,7 @@ def locate(place: str | os.PathLike[str]) -> File:
     if not (url := URL.fullmatch(text)):
         return File(pyarrow.fs.LocalFileSystem(), PurePosixPath(_absolute(text)), name)
     start, stop = url.span("rest")
+    text = url["scheme"].lower() + text[url.end("scheme") :]
     escaped = (
         text if text.startswith("file:") else text[:start] + _escape(url["rest"]) + text[stop:]
     )

@@ -159,7 +159,7 @@ def _add_routes(rows: RowService) -> None:
         return await host.io(Batch.decode, body)
 
     def route(
-        verb: str, path: str, role: Role | tuple[Role, ...], saves: bool = False
+        verb: str, path: str, role: Role | tuple[Role, ...], saves: bool = False, syncs: bool = True
     ) -> Callable[[Endpoint], Endpoint]:
         """Serve an endpoint of one dataset. A GET sees every change acknowledged before it.
 
@@ -169,9 +169,9 @@ def _add_routes(rows: RowService) -> None:
         def register(endpoint: Endpoint) -> Endpoint:
             async def handle(request: web.Request) -> web.Response:
                 dataset = path_name(request, "dataset")
-                if verb == "GET" and role == ANY_CLIENT:  # readers go on without a leader
+                if verb == "GET" and syncs and role == ANY_CLIENT:  # readers need no leader
                     await host.log.sync_table(rows.store.table.name)
-                elif verb == "GET":
+                elif verb == "GET" and syncs:
                     await host.log.sync()
                 await generation(request, dataset)
                 answer = await endpoint(request, dataset)
@@ -207,10 +207,14 @@ def _add_routes(rows: RowService) -> None:
         items = await read_json(request, Items, MAX_NAMES_JSON_BYTES)
         return await catalogues.add_items(dataset, items, query(request, _DeclareQuery).window_days)
 
-    @route("GET", "/items", ANY_CLIENT)
+    @route("GET", "/items", ANY_CLIENT, syncs=False)
     async def list_items(request: web.Request, dataset: str) -> object:
         await reserve(request, NAMES_FOOTPRINT * MAX_ITEM_BYTES)
-        texts = await catalogues.page(dataset, first := query(request, _PageQuery).first)
+        first = query(request, _PageQuery).first
+        # The catalogue that is meant only grows, so only its end needs the keepers.
+        if not (_meant(request) and first < rows.dataset(dataset).columns):
+            await host.log.sync_table(rows.store.table.name)
+        texts = await catalogues.page(dataset, first)
         if request.headers.get("Accept") == PACKED_NAMES:
             return web.Response(body=await host.io(texts.encode), content_type=PACKED_NAMES)
         return Items(first=first, names=await host.compute(list, texts))

@@ -43,15 +43,15 @@ LENGTH is no signal. It counts the items that the version has, over which the me
 
 
 def norms_of(signals: Doubles) -> tuple[Norm, ...]:
-    """By quantiles, which bots hardly move."""
-    signals = signals[np.isfinite(signals).all(axis=1)]
-    if not len(signals):
-        signals = np.zeros((1, len(COLUMNS)))
-    by_length = signals[np.argsort(signals[:, LENGTH], kind="stable")]
-    count = max(1, min(_LENGTH_GROUPS, len(signals) // _LEAST_GROUP_ROWS))
-    norms = []
+    """By quantiles, which bots hardly move. A signal that no row has makes none unusual."""
+    by_length, norms = signals[np.argsort(signals[:, LENGTH], kind="stable")], []
     for column, signal in enumerate(SIGNALS):
-        groups = np.array_split(by_length, count if signal.by_length else 1)
+        needed = COLUMNS if signal.by_length else [ITEMS, VALUES]
+        if not len(rows := by_length[np.isfinite(by_length[:, needed]).all(axis=1)]):
+            norms.append(Norm(log_lengths=[0.0], medians=[0.0], spreads=[_MOST_DEVIATIONS]))
+            continue
+        count = max(1, min(_LENGTH_GROUPS, len(rows) // _LEAST_GROUP_ROWS))
+        groups = np.array_split(rows, count if signal.by_length else 1)
         medians, spreads = np.array([_median_and_spread(g[:, column]) for g in groups]).T
         spreads = spreads.clip(min=signal.least_spread)
         lengths = [float(np.median(group[:, LENGTH])) for group in groups]

@@ -57,6 +57,9 @@ def by_place(items: Items, rows: Csr) -> Csr:
 
 
 def weighted(items: Items, raw: Csr) -> Csr:
+    """An entry that the weighting cannot take stops jobs, but must not stop everyone's scores."""
+    if items.formulas.needs_positive and raw.values.min(initial=0) < 0:
+        raw = raw.where(raw.values > 0)
     return raw._replace(values=items.formulas.weighted(*raw, items.weights))
 
 

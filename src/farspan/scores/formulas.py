@@ -33,6 +33,7 @@ class Formulas:
         self.mean_scores: Doubles = np.array(mean_products[:-1])
         self.mean_square = mean_products[-1]
         self._weighting, self._rows = manifest.model.weighting, manifest.solution.rows
+        self.needs_positive = self._weighting.values == "log1p"
         self._width = manifest.solution.columns
         self._spread = np.sqrt(self.variance.clip(min=0) / (self.variance[0] or 1))
 
@@ -63,7 +64,9 @@ class Formulas:
 
     def lengths(self, loadings: Floats) -> Floats:
         """The deviations of these items' reconstructed values."""
-        lengths: Floats = np.sqrt(np.einsum("ij,ij,j->i", loadings, loadings, self.deviations**2))
+        most = self.deviations.max()  # whose square may be beyond float32
+        shares = np.square(self.deviations / most)
+        lengths: Floats = most * np.sqrt(np.einsum("ij,ij,j->i", loadings, loadings, shares))
         return lengths
 
     def standardised(self, factors: Floats, lengths: Floats) -> Floats:
