@@ -402,6 +402,11 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Jobs that waited for a dead site kept the one without it queued](bug-waiting-jobs-blocked-the-partial-one.md)
 - [`--max-row-change` was blind to a site that returned](bug-row-limit-and-a-returning-site.md)
 - [The total epsilon fell when a site was left out](bug-total-epsilon-fell.md)
+- [After a change of sites, no job could run without a site](bug-change-of-sites-and-an-outage.md)
+- [An ended job kept its model from being deleted during an outage](bug-ended-job-held-its-model.md)
+- [A restored site kept trying a job that it no longer had](bug-work-for-a-forgotten-job.md)
+- [A site that was left out kept a version without its account](bug-copied-version-lacked-its-account.md)
+- [`site consent` succeeded beside a `secure` site](bug-consent-beside-a-secure-site.md)
 - [A version had an item without one site's entries, or without its name](bug-items-added-during-a-job.md)
 - [Jobs that never ended, or ended otherwise at one site](bug-jobs-that-never-ended.md)
 - [A night exited 0, and a later job then brought older rows back](bug-later-job-with-older-rows.md)
@@ -459,6 +464,9 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [One node's clock placed cutoffs, dated erasures and aged history](bug-one-clock-dates-rows.md)
 - [One site's clocks ended a job, refused a load and made a cut late](bug-one-sites-clocks.md)
 - [A flipped header bit kept a node down, and two hung disks stalled a site](bug-site-log-disks.md)
+- [A copy that the disk could not read still counted](bug-unreadable-copies.md)
+- [A second disk that hung stalled every job](bug-hung-second-disk.md)
+- [A leader that had lost its route stopped all jobs](bug-leader-without-an-uplink.md)
 - [A running node did not notice that its site log had left the disk](bug-site-log-removed.md)
 
 </details>
@@ -469,9 +477,23 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A site that lost its past](lost-sites.md)
 - [Adding and retiring sites](changing-sites.md)
 - [Every change leaves a note with the other sites](notes.md)
+- [A lost change is settled only on proof](proof-of-a-repeat.md)
 
 <details><summary>Bugs</summary>
 
+- [A restore forgot the loads that old machines had reported](bug-a-restore-forgot-reported-loads.md)
+- [An export passed for a load that came after it](bug-an-export-passed-for-a-later-load.md)
+- [Notes that fitted no dataset, or no key, were dropped](bug-notes-that-fitted-nothing.md)
+- [A repeat with another effect passed](bug-a-repeat-with-another-effect.md)
+- [One fast clock excused lost days](bug-a-fast-clock-excused-lost-days.md)
+- [A load's late note was no loss](bug-a-late-note-was-no-loss.md)
+- [A sound restore could not resume, or froze the nodes](bug-a-sound-restore-could-not-resume.md)
+- [A node that was upgraded late kept other tables](bug-a-late-node-diverged.md)
+- [Replaced machines and restored owners forked the catalogue](bug-old-machines-were-heard.md)
+- [A snapshot from before a wipe undid commands on the privacy ledger](bug-a-snapshot-undid-ledger-commands.md)
+- [A restore in place turned the tap back on](bug-a-snapshot-turned-the-tap-on.md)
+- [A recovery split a site that others could reach](bug-a-recovery-split-a-site.md)
+- [An erasure was "done" while a second disk had the rows](bug-a-second-disk-kept-erased-rows.md)
 - [Adding a site deleted or replaced every site's datasets and models](bug-a-site-s-past.md)
 - [A backup that was made during a leap of the clocks is dated too late](bug-backup-made-in-a-leap.md)
 - [A disk from before a restore took its site over](bug-old-disk-after-restore.md)

@@ -20,6 +20,7 @@ from farspan.failpoints import failpoint, level
 
 TEMP_SUFFIX = ".tmp"
 LEAST_RESERVE_BYTES = 2 * 2**20
+LINKED_FOLDERS = "scratch", "tiles"  # of a data folder, which may lead to a second disk
 
 _folder_locks = WeakValueDictionary[Path, threading.Lock]()
 _choosing_lock = threading.Lock()
@@ -43,6 +44,17 @@ def writing_to(path: Path) -> Iterator[None]:
         raise Unavailable(f"cannot write {path}: {error.strerror or error}") from error
     finally:
         _written.append((path, time.monotonic() - _writing.pop(token)[1]))
+
+
+def missing_second_disk(data_dir: Path) -> str | None:
+    """Why a node cannot see the files there, if it has one."""
+    for link in (data_dir / name for name in LINKED_FOLDERS):
+        if link.is_symlink() and not os.path.isdir(link):
+            return (
+                f"{link} leads to {link.readlink()}, which is missing; mount that disk, or if it "
+                "is gone for good, remove the link"
+            )
+    return None
 
 
 def longest_write_s(folder: Path) -> float:
@@ -70,6 +82,12 @@ def reading_from(path: Path) -> Iterator[None]:
 def open_reads(folder: Path) -> set[object]:
     """A token for each read that is under way within a folder."""
     return {token for token, path in _reading.copy().items() if folder in path.parents}
+
+
+def is_lost(error: OSError) -> bool:
+    """Whether a file that gives this error is no copy. A shortage says nothing of the file."""
+    shortages = errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.EAGAIN
+    return error.errno not in (*shortages, errno.ENOSPC, errno.EROFS)
 
 
 class Reserve:

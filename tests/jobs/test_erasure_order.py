@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from farspan.errors import Conflict
 from farspan.jobs.erasure_lists import NoteList
-from farspan.jobs.erasure_order import Replay, lost_of, merged, notes_of, woven
+from farspan.jobs.erasure_order import Lost, Note, Replay, lost_of, merged, notes_of, woven
 from farspan.jobs.recovery import Recovery
 from farspan.rows.state import Bar
 from farspan.rows.table.erasures import barred, marks_of
@@ -321,3 +321,10 @@ def test_another_dataset_s_notes_do_not_put_a_cut_readmission_behind_a_later_era
         site.recovery.settle()
         site.recovery.past["other"] = other
         witness = woven(witness, None, site.told())
+
+
+def test_a_wrong_clock_puts_no_readmission_behind_a_later_erasure():
+    ahead = Note(900, "other keys", "while the clock was ahead", 1, None)
+    back, gone = Note(10, "back", "back", 1, date(2027, 1, 1)), Note(20, "gone", "gone", 1, None)
+    witness, backup = Lost(0, [ahead, back, gone]), Lost(0, [gone])
+    assert merged([backup, witness]).notes == [ahead, back, gone]

@@ -151,7 +151,7 @@ class Restoring:
         if found:
             raise Conflict(
                 f"a restore needs empty nodes, and site {self._site.name} has {found[0]}; stop all "
-                "of its nodes, move their data folders away, and start them again"
+                "of its nodes, empty their data folders, and start them again"
             )
 
     async def _open(self, manifest: Manifest) -> Body:
@@ -208,6 +208,7 @@ class Restoring:
     async def _take_in_later(self, states: States, name: str) -> None:
         try:
             manifest = await self._run(self._repository.manifest, name)
+            states[TABLE].begun_us.append(manifest.head.log_us)  # so it shows no further loss
             body, wanted = await self._open(manifest), later.TABLES
             known = await self._run(self._read_tables, manifest, body, wanted)
             later.keep_spent(states, known)
@@ -248,7 +249,9 @@ class Restoring:
         await self._copy_ledger(body)
         states["border"].tap = False  # its admin may have turned it off since
         entry = await restoring.skip_past(log.restoring, attempt, Entry(body.index, body.time_us))
-        later.keep_spent(states, {name: log.parse(name, dump) for name, dump in log.dump().items()})
+        empty = {name: log.parse(name, dump) for name, dump in log.dump().items()}
+        later.keep_spent(states, empty)
+        later.keep_owed(states, empty)
         begin_new_history(states["jobs"], services, body.time_us, entry)
         states[TABLE].restored_us, states[TABLE].restored_from = entry.time_us, manifest.summary()
         states[TABLE].backed_up_us = manifest.head.time_us

@@ -102,6 +102,7 @@ class Delete(Struct, tag=True):
     """At the home: delete a model. Its name may be used again, but not its version numbers."""
 
     model: Model
+    passes: bool = False  # jobs whose ending only has yet to reach some site
 
 
 class Disown(Struct, tag=True):
@@ -146,7 +147,7 @@ class Accept(Struct, tag=True, kw_only=True):
     meant: Meant | None = None
     term: int = 0  # in which this site is the model's home
     unserved: tuple[int, ...] | None = None  # as in `Definition`
-    passes: bool = False  # jobs that need a site which it leaves out do not count for the limit
+    passes: bool = False  # it waits for no site that it leaves out, nor for jobs that need one
 
 
 class Follow(Struct, tag=True):
@@ -231,8 +232,9 @@ class OweChanges(Struct, tag=True):
     peer: str
     peers: list[str]
     lost: list[Change]
-    settled: list[Change]  # by a resumption that this site has lost too
-    reopens: bool  # replaced machines acknowledged them, which is a loss if none is open
+    settled: list[Change]  # as `settled_ids`, in release 0.11.0
+    reopens: bool  # that is a loss if none is open; in 0.11.0, only for replaced machines' changes
+    settled_ids: list[int] = []  # by a resumption that this site has lost too
 
 
 class HearWitness(Struct, tag=True):
@@ -269,6 +271,7 @@ class Settle(Struct, tag=True):
     askings: int | None = None  # as in the table when the site found nothing else missing
     dormant: list[str] = []  # the deleted datasets whose erasures it still owes
     files: bool = False  # the notes under their datasets' names
+    changes: int | None = None  # how many it owed then; None up to 0.11.0
 
 
 class Spare(Struct, tag=True):

@@ -10,10 +10,12 @@ from itertools import chain
 from msgspec import Struct, field
 
 from farspan.jobs.changes import NOTED, Change
-from farspan.jobs.erasure_order import Lost, Note, woven
+from farspan.jobs.erasure_order import Lost, Note, interleaved, woven
 from farspan.jobs.history import Told
 from farspan.rows.api import Dataset, Quarantine
 from farspan.transport.api import Method
+
+KEPT_IDS = 40 * NOTED  # enough for all notes that a witness keeps, and few enough to tell it
 
 
 class Standing(Struct, frozen=True):
@@ -48,12 +50,25 @@ class Recovery(Struct):
     unquarantined: dict[str, list[Quarantine]] = {}  # likewise
     listed: list[Listed] = []
     lost_changes: list[Change] = []  # that other sites or later backups know of
-    settled_changes: list[Change] = []  # the newest that earlier losses repeated or gave up
+    settled_ids: list[int] = []  # of the changes that earlier losses repeated or gave up
+    settled_changes: list[Change] = []  # the same, of release 0.11.0
     later_datasets: list[Dataset] = []  # that later backups have, and the restored one lacks
 
     def owe_changes(self, lost: Iterable[Change], settled: Iterable[Change] = ()) -> None:
         self.lost_changes = list(dict.fromkeys([*self.lost_changes, *lost]))
         self._settle_changes(settled)
+
+    def all_settled(self) -> set[int]:
+        return set(self.settled_ids).union(*(each.ids for each in self.settled_changes)) - {0}
+
+    def settle_ids(self, ids: Iterable[int]) -> None:
+        """One that drops out is only asked for again, should a site still have its note."""
+        self.settled_ids = list(dict.fromkeys([*self.settled_ids, *ids]))[-KEPT_IDS:]
+
+    def news_among(self, notes: Iterable[Change]) -> list[Change]:
+        """Those that it does not owe yet. A note that opens now is news, if it did not before."""
+        owed = {(each.identity, each.sealed_id) for each in self.lost_changes}
+        return [each for each in notes if (each.identity, each.sealed_id) not in owed]
 
     def _settle_changes(self, settled: Iterable[Change]) -> None:
         self.settled_changes = list(dict.fromkeys([*self.settled_changes, *settled]))[-4 * NOTED :]
@@ -79,16 +94,23 @@ class Recovery(Struct):
     def settled(self) -> set[Note]:
         return set(self.unfiled).union(*self.past.values())
 
-    def settle(self, dormant: Collection[str] = (), files: bool = True) -> None:
+    def settle(self, dormant: Collection[str] = (), files: bool = True, ids: bool = True) -> None:
         kept = {dataset: self.owed.pop(dataset) for dataset in dormant if dataset in self.owed}
         for dataset, sources in self.owed.items():
             name, lists = name_of(dataset), [lost.notes for lost in sources.values()]
-            if files:
+            if files and ids:
+                in_order = interleaved([self.past.get(name, []), *lists])
+                self.past[name] = list(dict.fromkeys(in_order))
+            elif files:
                 notes = heapq.merge(self.past.get(name, ()), *lists, key=lambda note: note.time_us)
                 self.past[name] = list(dict.fromkeys(notes))
             else:
                 self.unfiled = list(dict.fromkeys(chain(self.unfiled, *lists)))
-        self._settle_changes(self.lost_changes)
+        if ids:
+            oldest_first = sorted(each.ids for each in self.lost_changes)
+            self.settle_ids(filter(None, chain(*oldest_first)))
+        else:
+            self._settle_changes(self.lost_changes)
         self.owed, self.witnesses, self.lost_changes = kept, {}, []
         self.dropped, self.unquarantined, self.listed, self.later_datasets = {}, {}, [], []
 

@@ -18,7 +18,7 @@ from typing import BinaryIO, Literal
 from msgspec.structs import replace
 
 from farspan.concurrency import together, wait_at_most
-from farspan.disk import make_folder, write_durably
+from farspan.disk import is_lost, make_folder, write_durably
 from farspan.errors import Conflict, NotReady, Unavailable
 from farspan.jobs.choices import outweighs
 from farspan.jobs.commands import Restored
@@ -71,6 +71,9 @@ async def declare_in_place(site: SiteServices) -> None:
     host = site.host
     await host.log.sync()
     times_us = await together(host.rpc.call(node, STORED, None) for node in host.log.live())
+    history = site.state.history
+    if not any(times_us) and (loss := history.open_loss()) and history.restored_us < loss.found_us:
+        times_us = [loss.since_us]  # replaced machines that have run since their first start
     if not any(times_us):
         raise Conflict(
             f"every node of site {site.name} started with an empty data folder, so nothing was "
@@ -82,6 +85,7 @@ async def declare_in_place(site: SiteServices) -> None:
             f"site {site.name} has settled a loss since its nodes started; if their folders were "
             "put back after that, restart them all first"
         )
+    await site.border.turn_tap_off()
 
 
 def adopt(data_dir: Path) -> None:
@@ -105,8 +109,8 @@ class Restores:
         self._passed = self._tidemark.read()
         self._backup_us = 0
         self._started_s, self._judged_s = monotonic(), math.inf
-        with contextlib.suppress(FileNotFoundError, ValueError):
-            self._backup_us, self._origin = int(self._doubt.read_bytes()), "copy"
+        with contextlib.suppress(ValueError):
+            self._backup_us, self._origin = int(_noted(self._doubt) or b""), "copy"
         site.host.from_copy = self._moved.exists()
         site.host.rpc.serve(ORIGIN, self._answer)
         site.host.rpc.serve(STORED, lambda _: asyncio.sleep(0, site.host.log.stored_time_us))
@@ -127,8 +131,8 @@ class Restores:
         if self._moved.exists():
             return "own"
         with self._log_file.open("rb") as log:
-            copied = self._note.exists() and self._note.read_bytes() != _identity(log)
-        noted = self._cache_note.read_bytes() if self._cache_note.exists() else b""
+            copied = _noted(self._note) not in (None, _identity(log))
+        noted = _noted(self._cache_note)
         moved = noted and self._cache and noted != self._cache  # its tidemark stayed behind
         return "copy" if copied or moved else "own"
 
@@ -184,6 +188,7 @@ class Restores:
                 raise Unavailable("no other node can say whether it was restored too")
             if origins.count("copy") > origins.count("own"):
                 await site.propose(Restored(site.name, site.peers, self._backup_us, True))
+                await site.border.turn_tap_off()
             await host.log.sync()  # another node may have said so
         self._judged_s = min(self._judged_s, monotonic())
         site.changed.fire()
@@ -230,6 +235,18 @@ class Restores:
 
 def _is_at(file: BinaryIO, path: Path) -> bool:
     return os.path.samestat(os.fstat(file.fileno()), path.stat())
+
+
+def _noted(path: Path) -> bytes | None:
+    """A note that cannot be read matches nothing, like a damaged one, so the other nodes decide."""
+    try:
+        return path.read_bytes()
+    except FileNotFoundError:
+        return None
+    except OSError as error:
+        if not is_lost(error):
+            raise
+        return b"unreadable"
 
 
 def _cache_identity() -> bytes:

@@ -166,9 +166,10 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             state.recovery.listed = listed if state.history.open_loss() else []
         case Settle(settlement, last_changes_us, unwitnessed, once, askings, dormant, files):
             state.check_caught_up()
-            if askings not in (None, state.askings):
+            has_more = (command.changes or 0) < len(state.recovery.lost_changes)
+            if askings not in (None, state.askings) or (command.changes is not None and has_more):
                 raise NotReady("this site has just learnt more of its past; try again")
-            state.recovery.settle(dormant, files)
+            state.recovery.settle(dormant, files, ids=command.changes is not None)
             if unwitnessed and not (once and _is_recorded(state, unwitnessed, last_changes_us)):
                 state.history.losses += (replace(unwitnessed, found_us=entry.time_us),)
             state.history.settle(replace(settlement, time_us=entry.time_us), last_changes_us)
@@ -211,8 +212,8 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
                 state.models.pop(name, None)
             if (key := topic(kind, name) if kind == "model" else name) not in state.retaken:
                 state.retaken.append(key)
-        case Delete(model):
-            model_rules.delete(state, model)
+        case Delete(model, passes):
+            model_rules.delete(state, model, passes)
         case ConsentToAbsence(without, consent):
             state.absence_consents.pop(without, None)
             state.absence_consents |= {without: consent} if consent else {}
@@ -252,10 +253,14 @@ def _owe(state: Jobs, command: Owe, entry: Entry) -> None:
 
 
 def _owe_changes(state: Jobs, command: OweChanges, entry: Entry) -> None:
-    if command.reopens and (news := set(command.lost).difference(state.recovery.settled_changes)):
+    unsettled = set(command.lost).difference(state.recovery.settled_changes)
+    done = set(state.recovery.settled_ids)
+    news = [each for each in unsettled if each.kind != "deletion" and not each.is_among(done)]
+    if command.reopens and news:
         _reopen_loss(state, command, min(change.time_us for change in news), entry)
     if state.history.open_loss():
         state.recovery.owe_changes(command.lost, command.settled)
+        state.recovery.settle_ids(command.settled_ids)
 
 
 def _reopen_loss(state: Jobs, command: Owe | OweChanges, since_us: int, entry: Entry) -> None:
@@ -388,7 +393,8 @@ def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
         return
     if refusal := state.refusal(state.dataset_of(submission.request.model)):
         raise Refused(refusal.reason)
-    state.check_caught_up()
+    without = submission.request.without if command.passes else ()
+    state.check_caught_up(without)
     sites = tuple(sorted({*command.allowances, *submission.request.without}))
     if state.membership.sites not in (None, sites):
         raise NotReady("the federation's sites have just changed")
@@ -399,7 +405,6 @@ def _accept(state: Jobs, command: Accept, entry: Entry) -> None:
         raise Refused(f"site {model.home} runs no such job: {model_rules.apart_words(name)}")
     if cause := night_rules.objection(state, model, submission.request, command.unserved):
         raise Refused(cause)
-    without = submission.request.without if command.passes else ()
     if len(state.ahead(model.home, without)) >= command.queue_limit:
         raise NotReady(
             f"site {model.home} already has {command.queue_limit} unfinished jobs, which is its "
