@@ -148,7 +148,9 @@ def test_a_private_site_finds_a_farm_in_a_first_version(tmp_path):
     with sites_in(tmp_path, "private") as sites:
         sites.fill("plays", X)
         sites.put("plays", keys(150, "bot"), farm(150))
-        number = component_of_farm(sites.fit("tastes", "plays", k=8, weighting=DEGREES))
+        model = sites.fit("tastes", "plays", k=8, weighting=DEGREES)
+        deviations = abs(model.transform(farm(1))[0]) / np.sqrt(model.explained_variance_)
+        number = int(deviations.argmax()) + 1  # the one that rests most on the farm's rows
         named = [int(each["cause"].split()[1]) for each in warnings(sites.here, "tastes")]
         assert number in named  # usually beside another, which has about as much of the farm
         for component in named:
