@@ -1,10 +1,10 @@
 """A file or folder, on a local disk or in an object store."""
 
-import fcntl
 import io
 import os
 import re
 import signal
+import sys
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
@@ -133,8 +133,10 @@ class File:
 
     def may_have_writer(self) -> bool:
         """Linux grants no read lease on a file that is open for writing. Nor may NFS on any."""
-        if not self.is_local:
+        if not self.is_local or sys.platform != "linux":
             return False
+        import fcntl
+
         with suppress(OSError), open(self.path, "rb") as raw:
             fcntl.fcntl(raw, fcntl.F_SETSIG, signal.SIGURG)  # which, unlike SIGIO, ends no process
             try:
