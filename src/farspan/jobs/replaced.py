@@ -15,7 +15,7 @@ HEARD_ANYWAY = frozenset(
         ("notes", "stray_notes"),  # of what replaced machines have acknowledged
         ("choices",),  # its handler only answers them
         ("inventory", "dataset_piece", "finished", "exposure", "manifest", "block"),
-        ("recall_notes", "recall_erasures", "erasure_page"),
+        ("recall_notes", "recall_erasures", "erasure_page", "model_of", "was_refused"),
     )
     for name in names
 )
