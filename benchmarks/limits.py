@@ -36,8 +36,9 @@ from farspan.node.tuning import allow_many_files
 from farspan.rows.api import BUCKETS, MAX_WINDOW_DAYS, DayLines, HistoryRequest, LoadRequest
 from farspan.rows.batch import MAX_BATCH_ROWS, Batch
 from farspan.sim.federation import Federation
-from farspan.specs import MAX_COLUMNS, ModelSpec, SolverSettings
+from farspan.specs import MAX_COLUMNS, ModelSpec, SolverSettings, Weighting
 
+PLAIN = Weighting()
 MIB, GIB = 2**20, 2**30
 SAVE_EVERY_S, KILL_AFTER_S, DEAD_FOR_S = 0.2, 2.0, 5.0
 
@@ -90,9 +91,10 @@ class Rig:
     def check(self, is_right, fault):
         self.faults += [] if is_right else [fault]
 
-    def declare(self, columns, k, **dataset):
+    def declare(self, columns, k, weighting=PLAIN, **dataset):
         self.home.rows.create_dataset("d", columns, **dataset)
-        self.home.jobs.create_model(ModelSpec(name="d", dataset="d", k=k, max_privacy_cost=1))
+        model = ModelSpec(name="d", dataset="d", k=k, weighting=weighting, max_privacy_cost=1)
+        self.home.jobs.create_model(model)
         self.home.jobs.wait_declared("d", 600)
 
     def put(self, client, rows):
@@ -296,7 +298,6 @@ def batches(start, scale):
         batch = Batch(keys, indptr, items, np.full(len(items), value))
         with rig.step(f"a batch of {what}"):
             rig.home.rows.put("d", what, batch)
-    rig.job("a job", rows + rows // 20 + 2, rounds=1)
     with rig.step("an erasure's rewrite"):
         rewritten(rig, ["0"])
 
@@ -322,10 +323,10 @@ def connections(start, scale):
         client.close()
 
 
-def jobs(rig, rows, columns, length, k, nights=1, **settings):
-    rig.declare(columns, k)
+def jobs(rig, rows, columns, length, k, weighting=PLAIN, **settings):
+    rig.declare(columns, k, weighting)
     total = 0
-    for night in range(1 + nights):
+    for night in range(2):
         for site, client in enumerate(rig.clients):
             own = rows // (40 if night else 1) if not site else min(rows, 5000)
             rig.put(client, users(own, columns, length, max(12, k), 10 * night + site))
@@ -343,10 +344,21 @@ def tall(start, scale):
     jobs(start(2, threads=2), int(500_000 * scale), 3000, 8, 200, rounds=3)
 
 
-def wide(start, scale):
+def tall_open(start, scale):
+    """The same without noise."""
+    jobs(start(2, threads=2, policy="open"), int(500_000 * scale), 3000, 8, 200, rounds=6)
+
+
+def wide(start, scale, weighting=PLAIN):
     """16M private columns, under the manual's 340 MB and 160 bytes a column."""
     columns = int(16e6 * scale)
-    jobs(start(2, memory_bytes=int(1.05 * (340e6 + 160 * columns))), 40_000, columns, 30, 8)
+    rig = start(memory_bytes=int(1.05 * (340e6 + 160 * columns)))
+    jobs(rig, 40_000, columns, 30, 8, weighting, rounds=1)
+
+
+def wide_weighted(start, scale):
+    """The same with the weighting for recommendations."""
+    wide(start, scale, Weighting(values="log1p", row_power=0.5, item_power=0.5))
 
 
 def widest(start, scale):
@@ -359,7 +371,7 @@ CASES = {
     case.__name__: case
     for case in (
         *(datasets, ledger, window, commit, erasure, batches, connections),
-        *(large_k, tall, wide, widest),
+        *(large_k, tall, tall_open, wide, wide_weighted, widest),
     )
 }
 

@@ -634,6 +634,14 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 
 ## The documented limits
 
+- [Real nodes at every documented limit](at-the-limits.md)
+- [A private job at k = 1,024 deposed its own leader](bug-large-k-deposed-its-leader.md)
+- [Short rows took 2.7 GB under a budget of 1 GiB](bug-short-rows-passed-the-budget.md)
+- [A wide private job took 270 bytes a column](bug-wide-private-job-passed-the-budget.md)
+- [The cache kept memory that others had come to need](bug-cache-kept-its-old-share.md)
+- [A job filled the disks, and kept them](bug-job-filled-the-disks.md)
+- [`job why` misjudged a large private job](bug-why-misjudged-a-large-job.md)
+- [Stale facts had every later job refused](bug-stale-facts-refused-jobs.md)
 - [A wrapped line passed its checksum](bug-wrapped-line-passed-its-checksum.md)
 - [Quadratic steps held the event loop](bug-quadratic-steps-held-the-loop.md)
 - [Lookups stalled after months of new items](bug-lookups-stalled-after-months.md)

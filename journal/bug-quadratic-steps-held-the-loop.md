@@ -14,3 +14,12 @@ A node has one event loop, which also sends the site log's heartbeats. A leader 
 A node now logs every step that holds its loop for over 0.5 s, with the CPU time and the place, which a thread takes from the loop's stack. The metric of the loop's lag looks only once a second, and names no place.
 
 **Tests.** `tests/limits/test_growth.py` counts the lines that each step runs at two sizes, so it needs no clock. `tests/limits/test_lag.py` has the log's line.
+
+## What the benchmark then found
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| An erasure of 20M keys changed the leader twice. | `np.unique` goes through a hash table, which took 1.7 s for a batch's million keys, on the loop. | A sort takes its place, on a thread. |
+| Declaring 1,000 datasets and models at four sites took 540 s, and kept every leader's loop half busy. | A dozen duties wait for conditions that go through all datasets, and each was looked at after every entry of the log. | A condition that takes over 0.3 ms of CPU is looked at again only after a hundred times as long, or after a second. |
+
+The second fix costs a site with a thousand datasets up to a second before it tells the others of a change.

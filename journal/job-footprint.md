@@ -51,15 +51,15 @@ since a fault may cost time, but should not cost the job. Other jobs' scratch fi
 
 | resource | a node needs | the job is refused if |
 | --- | --- | --- |
-| memory | its libraries, 32 bytes for each column (160 in a private job), and room for one task | that exceeds the machine's memory or its cgroup's limit |
-| `memory_bytes` | the same, and matrices that grow with k squared: about 0.3 GB at k = 200, 0.7 GB at 400, and 1.3 to 1.6 GB at 800 | that exceeds the budget |
+| memory | its libraries, 32 bytes for each column (160 in a private job), the matrices below, and room for one task | that exceeds the machine's memory or its cgroup's limit |
+| `memory_bytes` | the same, with matrices that grow with k squared: about 0.3 GB at k = 200, 0.7 GB at 400, and 1.3 to 1.6 GB at 800 | that exceeds the budget |
 | disk | its share of the scratch files, the job's messages and the version | even the lowest estimate exceeds the free space, counting present scratch files as free |
 
 Everything else spills to disk once the node's `memory_bytes` are used up. The plan warns if only
 the lowest estimate fits the disk. No node can keep a budget of under 200 MB, so such a budget
 refuses only a large k, and the plan warns of it. A job is not
-refused if it would fit without the site's fullest nodes. If a disk does fill up, its work moves to
-the other nodes or waits for disk space.
+refused if it would fit without the site's fullest nodes. If a disk does fill up, the node deletes the job's scratch files, and its work moves to
+the other nodes or waits for disk space. [A job that twice fills every disk is refused](bug-job-filled-the-disks.md).
 
 The figures are [estimated](job-footprint.md) from a sample of the site's rows. Unless a
 similar job has run, they leave room for twice an open job's usual messages. They do not cover

@@ -16,7 +16,7 @@ ROOT = Path(farspan.__file__).parent
 # From the bottom up. A part may import those in lower layers, never one beside or above it.
 LAYERS = [
     {"errors", "cgroups", "placement", "stores"},
-    {"specs", "arrays", "units", "plain"},
+    {"specs", "arrays", "banding", "units", "plain"},
     {"weighting", "rescaling", "keystream", "accountant", "parameters", "compatible"},
     {"concurrency", "config", "failpoints", "heap", "steady", "threads"},
     {"disk", "supervisor"},
@@ -38,7 +38,17 @@ LAYERS = [
     {"cli"},
 ]
 HEIGHT = {part: height for height, layer in enumerate(LAYERS) for part in layer}
-PURE = {"arrays", "placement", "weighting", "rescaling", "kernels", "codec", "sums", "algorithm"}
+PURE = {
+    "arrays",
+    "banding",
+    "placement",
+    "weighting",
+    "rescaling",
+    "kernels",
+    "codec",
+    "sums",
+    "algorithm",
+}
 IMPURE = {"asyncio", "socket", "time", "farspan.disk", "farspan.config", "farspan.failpoints"}
 
 

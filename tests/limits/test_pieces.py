@@ -7,12 +7,15 @@ import numpy as np
 import pytest
 import scipy.sparse as sp
 
+from farspan import banding
 from farspan.algorithm import layout
-from farspan.algorithm.privacy import bounded
+from farspan.algorithm.privacy import bounded, state
+from farspan.algorithm.rows import Rows
 from farspan.dataflow import blocks
 from farspan.dataflow.local import LocalSite
+from farspan.errors import Refused
 from farspan.sim.inprocess import fit
-from farspan.specs import SolverSettings
+from farspan.specs import SolverSettings, Weighting
 from tests.engine.harness import split, tastes
 
 BRIEF = SolverSettings(rounds=1, max_privacy_cost=1)
@@ -72,3 +75,51 @@ def test_no_arithmetic_on_a_gram_matrix_is_left_to_the_event_loop(monkeypatch):
         tracemalloc.stop()
     gram_bytes = 8 * (4 * 200) ** 2
     assert max(rises[1:]) < 2 * gram_bytes, max(rises[1:]) / gram_bytes
+
+
+@pytest.mark.parametrize("weighting", [Weighting(), Weighting(values="log1p", item_power=0.5)])
+def test_bands_of_items_change_no_bit(weighting, monkeypatch):
+    def nights():
+        how = {"policy": "private", "weighting": weighting}
+        first = fit(split(rows), 6, BRIEF, **how)
+        return first, fit(split(rows[:4000]), 6, BRIEF, parent=first, warm=True, secret=1, **how)
+
+    rows = tastes(6000, 700)
+    whole = nights()
+    monkeypatch.setattr(banding, "BAND", 99)
+    for own, again in zip(whole, nights(), strict=True):
+        assert np.array_equal(own.components, again.components) and own.solution == again.solution
+
+
+def test_a_night_holds_few_vectors_over_all_items(monkeypatch):
+    """Until its passes begin. In one process, messages and cached values count too."""
+
+    def noting(strips):
+        peaks.append(tracemalloc.get_traced_memory()[1])
+        raise Refused("enough")
+
+    peaks, how = [], {"policy": "private"}
+    monkeypatch.setattr(layout.Layout, "small", False)
+    for columns in 2**18, 2**19:
+        (rows := tastes(3000, 500)).resize(3000, columns)
+        first = fit([rows], 2, BRIEF, **how)
+        with monkeypatch.context() as patch, pytest.raises(Refused, match="enough"):
+            patch.setattr(state, "inherited", noting)
+            tracemalloc.start()
+            try:
+                fit([rows], 2, BRIEF, parent=first, warm=True, secret=1, **how)
+            finally:
+                tracemalloc.stop()
+    assert (peaks[1] - peaks[0]) / 2**18 < 300  # it was 420
+
+
+def test_an_open_job_has_the_same_bits_if_it_reads_one_block_at_a_time(monkeypatch):
+    def nights():
+        first = fit(sites, 6)
+        return first, fit(sites, 6, parent=first, warm=True)
+
+    sites = split(tastes(6000, 700))
+    at_once = nights()
+    monkeypatch.setattr(Rows, "_are_too_many", lambda *_: True)
+    for own, again in zip(at_once, nights(), strict=True):
+        assert np.array_equal(own.components, again.components) and own.solution == again.solution

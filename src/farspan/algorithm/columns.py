@@ -38,6 +38,10 @@ def decode_band(message: Message, layout: Layout) -> list[Array]:
     return [sizes, spread, mean, level, full, count_bits, levels, counts]
 
 
+def _joined(bands: Sequence[Array]) -> Array:
+    return bands[0] if len(bands) == 1 else np.concatenate(bands)
+
+
 def _kept(method: Callable[["Columns", int], Array]) -> Callable[["Columns", int], Array]:
     """Every message needs these again, which in a small job is a sixth of all numpy's calls.
 
@@ -64,7 +68,7 @@ class Columns:
 
     def __init__(self, bands: Sequence[Sequence[Array]], layout: Layout) -> None:
         sizes, *fields, levels, level_counts = zip(*bands, strict=True)
-        spreads, self.mean, self.level, full, self.count_bits = map(np.concatenate, fields)
+        spreads, self.mean, self.level, full, self.count_bits = map(_joined, fields)
         self._layout = layout
         self._kept: dict[object, Array] = {}
         self.rows, self.entries, self.smallest_site_rows = map(int, sizes[0][:3])

@@ -12,7 +12,7 @@ from farspan.arrays import Array, reciprocal
 from farspan.codec import matrices
 from farspan.codec.exact import pack
 from farspan.concurrency import both
-from farspan.dataflow.blocks import Block, Deferred, mixed
+from farspan.dataflow.blocks import Block, Deferred
 from farspan.dataflow.messages import Message, note
 from farspan.dataflow.parts import Parts
 from farspan.dataflow.site import Address, Arrays
@@ -71,7 +71,7 @@ async def local_svd(sample: Sample, z: Block, known: list[Block]) -> tuple[Block
             level *= not rows.layout.textbook
         coarse = rows.columns.trace / rows.columns.rows < _MOST_CHANCE * level
         precision = COARSE if coarse else EXACT
-        white = mixed([*known, z], mix, precision.mixing)
+        white = rows.mixed([*known, z], mix, precision.mixing)
         factors = np.full(z.width, np.sqrt(weight) if number == last else 1.0)
         product = rows.loadings(f"local {number}", white, rows.count, precision, factors)
         spent = [z]

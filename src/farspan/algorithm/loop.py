@@ -80,7 +80,7 @@ async def refine(rows: Rows, source: Source) -> Components:
     folded = bool(state.strips)  # those blocks share their parts with the basis
     for block in *state.told.sent[folded:], *state.told.heard[folded:]:
         block.drop()
-    return Components.of(state.basis, decision, state.captured, first.probes.fixed)
+    return Components.of(rows, state.basis, decision, state.captured, first.probes.fixed)
 
 
 def _step(rows: Rows, sums: Residuals, round: int, state: State, decision: Decision) -> None:
@@ -91,7 +91,7 @@ def _step(rows: Rows, sums: Residuals, round: int, state: State, decision: Decis
     # In int16, a trace of the strongest direction would stay in the scores, and swamp the step.
     how: Arithmetic = "float64" if precision is EXACT else "plain"
     unit_mix = state.mix(lambda: mix() * unit, mix.width)
-    scores = mixed([block.scores for block in state.basis], unit_mix, how)
+    scores = rows.mixed([block.scores for block in state.basis], unit_mix, how)
     forecast = Forecast(*map(state.unpacked, decision.forecast))
     product = rows.loadings(f"round {round}", scores, rows.columns.rows, precision, unit)
     request = Request(

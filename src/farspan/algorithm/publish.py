@@ -58,7 +58,11 @@ class Components(NamedTuple):
 
     @staticmethod
     def of(
-        basis: Sequence[Directions], last: Decision, captured: list[float], probes: Directions
+        rows: Rows,
+        basis: Sequence[Directions],
+        last: Decision,
+        captured: list[float],
+        probes: Directions,
     ) -> "Components":
         """Those that a final decision picks from a basis."""
 
@@ -70,7 +74,7 @@ class Components(NamedTuple):
         quality = Quality(missed_estimate=last.missed, residuals=[], history=captured)
         mix, rest = np.hsplit(matrix(last.mix), [len(values)])
         how: Arithmetic = "float64" if values[0] > FLOAT32_RANGE * values[-1] else "plain"
-        scores = mixed([block.scores for block in basis], mix)._replace(drop=drop_scores)
+        scores = rows.mixed([block.scores for block in basis], mix)._replace(drop=drop_scores)
         if not last.mixable:
             scores.drop()
         return Components(

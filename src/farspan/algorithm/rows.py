@@ -18,7 +18,18 @@ from farspan.algorithm.rounding import Precision
 from farspan.algorithm.transposed import Transposed
 from farspan.arrays import Array
 from farspan.concurrency import together
-from farspan.dataflow.blocks import Block, Deferred, gram_rows, parts_of, stored
+from farspan.dataflow.blocks import (
+    Arithmetic,
+    Block,
+    Deferred,
+    Mix,
+    gram_columns,
+    gram_rows,
+    mixed,
+    mixed_in_turn,
+    parts_of,
+    stored,
+)
 from farspan.dataflow.messages import Split
 from farspan.dataflow.parts import Parts, total
 from farspan.dataflow.pieces import Pieces
@@ -216,6 +227,23 @@ class Rows:
 
         return self.rounded_directions(name, w.width, dtype, part, backward=False).scores
 
+    def score_bytes(self, *scores: Block) -> int:
+        """About those of one shard."""
+        return 4 * sum(block.width for block in scores) * self._shard_rows
+
+    def _are_too_many(self, scores: Sequence[Block]) -> bool:
+        """For one task to read them all from the disk."""
+        return self.site.spills and self.score_bytes(*scores) > self.site.work_bytes
+
+    def mixed(self, scores: Sequence[Block], mix: Array | Mix, how: Arithmetic = "plain") -> Block:
+        """`blocks.mixed`, for blocks over the shards."""
+        at_once, in_turn = mixed(scores, mix, how), mixed_in_turn(self.site, scores, mix, how)
+
+        async def part(shard: int) -> Deferred:
+            return await (in_turn if self._are_too_many(scores) else at_once).part(shard)
+
+        return at_once._replace(part=part)
+
     def gram(
         self, name: str, old: Sequence[Block], new: Sequence[Block], precise: bool
     ) -> Callable[[], Awaitable[Array]]:
@@ -227,12 +255,25 @@ class Rows:
 
         async def term(shard: int) -> Deferred:
             await self.site.shared.run(("scored", name), score_all)
-            parts = await parts_of(old, shard), await parts_of(new, shard)
-            return partial(gram_rows, *parts, precise)
+            if not self._are_too_many([*old, *new]):
+                return partial(
+                    gram_rows, await parts_of(old, shard), await parts_of(new, shard), precise
+                )
+            parts = await parts_of(new, shard)
+            fresh = await self.site.compute(lambda: [part() for part in parts])
+            found = [
+                await self.site.compute(columns, fresh, await each.part(shard)) for each in old
+            ]
+            own = [partial(np.asarray, each) for each in fresh]
+            return lambda: np.hstack([*found, gram_rows([], own, precise)])
 
-        values = sum(block.width for block in [*old, *new]) * self._shard_rows
+        def columns(fresh: list[Array], make: Deferred) -> Array:
+            return gram_columns(fresh, make(), precise)
+
         size = sum(a.width * b.width for a in new for b in [*old, *new])
-        return total(self.site, name, self.shards, term, read_bytes=4 * values, values=size)
+        return total(
+            self.site, name, self.shards, term, read_bytes=self.score_bytes(*old, *new), values=size
+        )
 
     async def _sizes(self) -> Array:
         """Powers of two just above each item's typical term, and above its length: (2, D).
@@ -380,7 +421,7 @@ class Rows:
             forget()
             operands.drop()
 
-        task_bytes = _MIXING_ARRAYS * 4 * z.width * self._shard_rows
+        task_bytes = _MIXING_ARRAYS * self.score_bytes(z)
         operands = Parts(site, f"operands of {name}", self.shard_holders, round_scores, task_bytes)
         run = max(1, _VALUES_PER_CALL // (self.layout.strip_width * z.width))
         add = partial(_added, self.layout, z.width, _integer_type(dtype))

@@ -40,7 +40,7 @@ async def refine(rows: Rows, source: Source) -> Components:
         source.converging(decision.missed, captured)
         source.begin("round", round + 1)
         w, spent = _em_step(rows, round, w, decision)
-    return Components.of([w], decision, captured, probes.fixed)
+    return Components.of(rows, [w], decision, captured, probes.fixed)
 
 
 def _em_step(

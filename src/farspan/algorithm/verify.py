@@ -117,7 +117,8 @@ async def _measured(rows: Rows, found: Components, others: list[Block]) -> list[
         residuals = np.sqrt(np.square(probed).mean(axis=0)) * reciprocal(squares[0])
         return pack(squares, residuals, sketch)
 
-    summed = total(site, "squares of components", rows.tiles.units, of_shard)
+    read_bytes = rows.score_bytes(probes.scores, scores, scores, *others)  # one is being mixed
+    summed = total(site, "squares of components", rows.tiles.units, of_shard, read_bytes=read_bytes)
     along = total(site, "probes along components", rows.own_strips, of_strip)
     wire = Wire(("f8", height, k), ("f4", p, k), ("f4", len(lower[0])))
     _, answers = rows.sums.total(("variance", "price"), 0, addends, lambda _: wire, answer)

@@ -8,7 +8,7 @@ import hashlib
 import threading
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
-from itertools import accumulate, count
+from itertools import accumulate, pairwise, starmap
 from typing import Literal, NamedTuple, NoReturn
 
 import numpy as np
@@ -151,9 +151,30 @@ def mixed_from_cache(site: Site, blocks: Sequence[Block], mix: Array) -> Block:
     return Block(mix.shape[1], part)
 
 
-def combine(parts: Sequence[Deferred], mix: Array, arithmetic: Arithmetic = "plain") -> Array:
-    """[parts] @ mix."""
-    total: Array | None = None
+def mixed_in_turn(
+    site: Site, blocks: Sequence[Block], mix: Array | Mix, arithmetic: Arithmetic
+) -> Block:
+    """`mixed`, with the same bits, but with one block's part in memory at a time."""
+
+    def add(make: Deferred, lines: slice, total: Array | None) -> Array:
+        return combine([make], (mix() if isinstance(mix, Mix) else mix)[lines], arithmetic, total)
+
+    async def part(unit: int) -> Deferred:
+        total, edges = None, accumulate((block.width for block in blocks), initial=0)
+        for block, lines in zip(blocks, starmap(slice, pairwise(edges)), strict=True):
+            total = await site.compute(add, await block.part(unit), lines, total)
+        return partial(np.asarray, total)
+
+    return Block(mixed(blocks, mix).width, part)
+
+
+def combine(
+    parts: Sequence[Deferred],
+    mix: Array,
+    arithmetic: Arithmetic = "plain",
+    total: Array | None = None,
+) -> Array:
+    """[parts] @ mix, added to any `total`."""
     done = 0
     for part in parts:
         a = part().astype(np.float64, copy=False) if arithmetic == "float64" else part()
@@ -185,12 +206,14 @@ def _add_inner(total: Array, a: Array, b: Array, precise: bool) -> None:
 def gram_rows(old: Sequence[Deferred], new: Sequence[Deferred], precise: bool) -> Array:
     """[new]' [old, new], of which only what lies on and below the diagonal is right."""
     fresh = [part() for part in new]
-    *tops, height = accumulate((a.shape[1] for a in fresh), initial=0)
+    olds = (gram_columns(fresh, part(), precise) for part in old)
+    return np.hstack([*olds, *(gram_columns(fresh, b, precise, at) for at, b in enumerate(fresh))])
 
-    def columns(b: Array, first: int = 0) -> Array:
-        own = small_zeros(np.float64, height, b.shape[1])
-        for top, a in zip(tops[first:], fresh[first:], strict=True):
-            _add_inner(own[top : top + a.shape[1]], a, b, precise)
-        return own
 
-    return np.hstack([*(columns(part()) for part in old), *map(columns, fresh, count())])
+def gram_columns(new: Sequence[Array], b: Array, precise: bool, first: int = 0) -> Array:
+    """[new]' b, from the `first` of the new ones on."""
+    *tops, height = accumulate((a.shape[1] for a in new), initial=0)
+    own = small_zeros(np.float64, height, b.shape[1])
+    for top, a in zip(tops[first:], new[first:], strict=True):
+        _add_inner(own[top : top + a.shape[1]], a, b, precise)
+    return own

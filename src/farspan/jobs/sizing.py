@@ -1,6 +1,7 @@
 """What a job is likely to take: from the last one like it, or else from a sample of the rows."""
 
 import asyncio
+import math
 from collections.abc import Iterator
 from contextlib import suppress
 
@@ -110,9 +111,7 @@ class Sizing:
         job = *self._shape(request), request.settings
         most_bytes = max(expected.bytes, estimate(*job).bytes)
         cap_bytes = request.cap_bytes or byte_cap.default_cap(most_bytes, most_masked_bytes(*job))
-        # The last job's bytes may include relays and retries, and no refused job renews them.
-        past = (round(job[0] * _column_bytes(old)) for old in self._alike(request, expected.warm))
-        byte_cap.admit(cap_bytes, min([expected.bytes, *past]), len(self._site.sites_of(request)))
+        byte_cap.admit(cap_bytes, expected.bytes, len(self._site.sites_of(request)))
         return cap_bytes
 
     async def _expect(
@@ -135,6 +134,10 @@ class Sizing:
             )
         columns, k, sites = self._shape(request)
         expected = estimate(columns, k, sites, request.settings, warm, data, secure)
+        if precedent and request.cap_bytes:
+            # The last job's bytes may include relays and retries, and no refused job renews them.
+            least = min(map(_column_bytes, self._alike(request, warm)), default=math.inf)
+            precedent = precedent._replace(bytes_per_column=min(least, precedent.bytes_per_column))
         return precedent.amend(expected, columns) if precedent else expected
 
     def _is_secure(self, sizes: dict[str, Capacity] | None = None) -> bool:

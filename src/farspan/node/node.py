@@ -55,8 +55,9 @@ class Node:
         Metrics(host, self.process, status, self.engine, self.backups)
         Credentials(host, self.rows.store.reserves.release_where_full)
         Members(host, self._needed_for, self.rows.outdate_copies)
-        self.process.chores.append(self._copying_ledger)
         self.process.chores += [
+            host.log.backlog,
+            self._copying_ledger,
             self.rows.sweeper.chore,
             self.versions.chore,
             self.engine.tiles.chore,

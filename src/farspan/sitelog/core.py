@@ -75,6 +75,7 @@ class Core:
         self._restartable_s: float | None = None
         self._vote_owed_to: str | None = None
         self._matched = self._acked = self._beat = 0
+        self.heard_commit = 0  # how far a leader last said that it had committed
         self._diverged = False
         self._outvoted = False  # its disk is from a history that the site has left
 
@@ -213,7 +214,7 @@ class Core:
             self._acknowledge(message.sender)
         else:
             if message.beat == self._beat:
-                self.live = message.live
+                self.live, self.heard_commit = message.live, message.commit
             self._acknowledge(message.sender, self._append(message))
 
     def _append(self, message: Append) -> int | None:

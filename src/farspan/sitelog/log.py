@@ -30,6 +30,7 @@ from farspan.transport import attempts
 from farspan.transport.rpc import Rpc
 
 HAND_OVER_TIMEOUT_S = 2.0
+FAR_BEHIND = 1024  # entries
 SETTING_RETRY_S = 1.0
 ATTEMPT_TIMEOUT_S = 4.0  # outlasts an election
 
@@ -369,6 +370,13 @@ class SiteLog:
             folder = self._hung_folder or self._data_dir
             return f"node {self._node} has a disk that hangs, under {folder}; mend or replace it"
         return diagnose(self._replica.core, self._replica.disk_error) or self._upgrading.trouble()
+
+    def backlog(self) -> str | None:
+        """If this node is so far behind that its answers would wait, by how much."""
+        core = self._replica.core
+        commit = core.journal.commit if core.leadership else core.heard_commit
+        behind = commit - self._replica.machine.applied
+        return f"it is {behind:,} entries behind its site's log" if behind > FAR_BEHIND else None
 
     async def add_node(self, node: str, address: str) -> None:
         """Admit a node, or change a member's address."""

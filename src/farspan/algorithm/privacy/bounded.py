@@ -20,6 +20,7 @@ from farspan.algorithm.forward import Loop
 from farspan.algorithm.matrix import Matrix
 from farspan.algorithm.rows import Rows
 from farspan.arrays import Array, reciprocal
+from farspan.banding import banded
 from farspan.dataflow.blocks import Block, Deferred, Mix, mapped
 from farspan.dataflow.parts import Parts, on_every_node, total
 from farspan.dataflow.site import Arrays, Site
@@ -238,6 +239,7 @@ def _tallied(name: str, each: list[tuple[Matrix, tuple[float, float]]]) -> list[
     return [sum_of(number) for number in range(len(each))]
 
 
+@banded
 def item_weights(factors: Array | None, scales: Array, support: Support) -> Array:
     """For `row_sizes`, given any factors of the items' values."""
     weights = np.column_stack(

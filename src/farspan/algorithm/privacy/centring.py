@@ -37,8 +37,10 @@ class Centred(NamedTuple):
 def centre_of(outlet: Outlet, mean: Array, survey: Survey) -> Array:
     """Zeros, but for the means of any columns that make up most of every row."""
     square, length = np.square(mean).sum(), outlet.entries / outlet.rows
-    full = (4 * length * np.square(mean) > square) & (square > _OFF_CENTRE * survey.mean_square)
-    return np.where(full, mean, 0.0)
+    centre = np.zeros(len(mean))  # which take no memory until they are written
+    if square > _OFF_CENTRE * survey.mean_square:
+        np.copyto(centre, mean, where=4 * length * np.square(mean) > square)
+    return centre
 
 
 async def centred(

@@ -6,7 +6,7 @@ noisier than a first job's, so it keeps running averages, and moves each as far 
 
 import math
 from collections.abc import Awaitable, Callable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -14,6 +14,7 @@ from farspan.algorithm.job import Job
 from farspan.algorithm.privacy import bounded
 from farspan.algorithm.privacy.release import Outlet, Route
 from farspan.arrays import Array, exp, log
+from farspan.banding import banded
 from farspan.specs import Weighting
 from farspan.weighting import inverse_frequency
 
@@ -42,6 +43,7 @@ class Seen(NamedTuple):
     noise: float  # a deviation
     blur: float  # the factor by which that is larger for rows beyond the job's breadth
 
+    @banded
     def joined(self, other: "Seen") -> "Seen":
         """With another release of the same sums."""
         share = self.noise**2 / (self.noise**2 + other.noise**2)
@@ -108,7 +110,7 @@ async def released(outlet: Outlet, job: Job, release: Release) -> Awaited:
         above, below = np.concatenate(parts).T
         noise = math.sqrt(sent.variances(0)[0, 0])
         if max(below.max(), below.sum() / math.sqrt(len(below))) < _SURE * noise:
-            return Seen(above, above, noise, blur)
+            return Seen(above := above.copy(), above, noise, blur)
         return Seen(above - below, above + below, noise * math.sqrt(2), blur)
 
     async def seen() -> Seen:
@@ -128,17 +130,22 @@ async def followed(
     compute, warm = outlet.site.compute, job.layout.inherited > 0
 
     def in_rows(seen: Seen) -> Seen:
-        return Seen(rows := seen.mass / first.value, rows, seen.noise / first.value, seen.blur)
+        rows = seen.mass if first.value == 1 else seen.mass / first.value
+        return Seen(rows, rows, seen.noise / first.value, seen.blur)
 
-    odds = await compute(_odds, own := in_rows(seen), old)
+    odds = await compute(_odds, own := await compute(in_rows, seen), old)
     more = min(_RECOUNT_SHARE * (outlet.most - outlet.usual), _MOST_RECOUNT)
-    if warm and more > 2 * first.exposure and _needs_recount(own, old, odds, more / first.exposure):
-        seen = seen.joined(await (await released(outlet, job, first._replace(exposure=more)))())
-        odds = await compute(_odds, own := in_rows(seen), old)
+    may_recount = warm and more > 2 * first.exposure
+    if may_recount and await compute(_needs_recount, own, old, odds, more / first.exposure):
+        del own
+        again = await released(outlet, job, first._replace(exposure=more))
+        seen = await compute(seen.joined, await again())
+        odds = await compute(_odds, own := await compute(in_rows, seen), old)
         outlet.usual += more
     return await compute(_counts, own, old, odds, warm), seen
 
 
+@banded
 def idf(counts: Counts, rows: int, weighting: Weighting) -> Array:
     """No item is weighed by a count far from tonight's, or by one that noise could have made.
 
@@ -157,16 +164,42 @@ def variances(old: Array, doubts: Array | float, noise: float, usual_value: floa
     return np.asarray(np.maximum(np.square(doubts), least) + _CHURN * usual_value * abs(old))
 
 
-def gains(seen: Array, old: Array, variances: Array, noise: float) -> Array:
-    """A Kalman filter's. They rise for an item that has clearly moved, alone or with its like."""
-    whole = variances + noise * noise
-    squares = np.square(seen - old) / whole
-    groups = (np.frexp(abs(old) / noise)[1].clip(-3) + 4) * (old != 0)
+def gains(
+    seen: Array,
+    old: Array,
+    doubts: Array | float,
+    noise: float,
+    usual_value: float = 1,
+    *,
+    of: Array | None = None,
+) -> Array:
+    """A Kalman filter's. They rise for an item that has clearly moved, alone or with its like.
+
+    The `variances` are those `of` other sums, if any are given.
+    """
+
+    def sized(seen: Array, old: Array, of: Array, doubts: Array | float) -> tuple[Array, ...]:
+        whole = variances(of, doubts, noise, usual_value) + noise * noise
+        groups = (np.frexp(abs(old) / noise)[1].clip(-3) + 4) * (old != 0)
+        return whole, np.square(seen - old) / whole, groups
+
+    @banded
+    def census(*given: Any) -> tuple[Array, Array]:
+        _, squares, groups = sized(*given)
+        return groups.astype(np.intp), np.minimum(squares, CLEAR**2)
+
+    @banded
+    def found(*given: Any) -> Array:
+        whole, squares, groups = sized(*given)
+        moves = np.where(squares > CLEAR**2, squares, means[groups])
+        return np.asarray(1 - noise * noise / (whole * moves))
+
+    groups, squares = census(*(given := (seen, old, old if of is None else of, doubts)))
     sizes = np.bincount(groups).clip(1)
-    means = np.bincount(groups, np.minimum(squares, CLEAR**2)) / sizes
+    means = np.bincount(groups, squares) / sizes
     means = np.where(means > 1 + CLEAR * (np.sqrt(2 * sizes) + CLEAR) / sizes, means, 1)
-    moves = np.where(squares > CLEAR**2, squares, means[groups])
-    return np.asarray(1 - noise * noise / (whole * moves))
+    del groups, squares
+    return found(*given)
 
 
 def _blur(outlet: Outlet, sums: bounded.Sum) -> float:
@@ -219,26 +252,26 @@ def _has_risers(seen: Seen, old: Earlier) -> bool:
     """Whether more rare items seem to have risen, each too little to be sure of, than by chance."""
     if not len(moves := ((seen.mass - old.rows) / seen.noise)[old.rows < seen.noise]):
         return False
-    moves -= np.median(moves)  # a parent knows little of the items without lines
+    moves -= np.median(moves, overwrite_input=True)  # a parent knows little of items without lines
     rises = np.count_nonzero((moves > _LIKELY) & (moves < 2 * _LIKELY))
     falls = int(np.count_nonzero(moves < -_LIKELY))  # noise alone makes as many of these
     return bool(rises - falls > CLEAR * math.sqrt(2 * max(falls, _BEYOND_LIKELY * len(moves), 1)))
 
 
 def _counts(seen: Seen, old: Earlier, odds: Array, warm: bool) -> Counts:
+    """It changes the `odds`."""
+
+    @banded
+    def moved(
+        now: Array, old: Earlier, own: Array, anew: Array, present: Array
+    ) -> tuple[Array, ...]:
+        own = np.maximum(own, anew)
+        rows = (old.rows + own * (now - old.rows)) * present
+        return rows, np.maximum(old.held * ~anew, _RISEN * rows).clip(0), np.sqrt(own) * noise
+
     now, noise, anew = seen.mass, seen.noise, (odds > 1) | (not warm)
-    own = np.maximum(gains(now, old.rows, variances(old.rows, old.noise, noise), noise), anew)
     present = (odds <= 1) | (now > CLEAR * noise)
-    rows = (old.rows + own * (now - old.rows)) * present
-    return Counts(
-        rows=rows,
-        held=np.maximum(old.held * ~anew, _RISEN * rows).clip(0),
-        doubts=np.sqrt(own) * noise,
-        tonight=now,
-        noise=noise,
-        blur=seen.blur,
-        odds=odds * ~anew,
-        stated=old.stated & ~anew,
-        anew=anew,
-        present=present,
-    )
+    rows, held, doubts = moved(now, old, gains(now, old.rows, old.noise, noise), anew, present)
+    odds[anew & (odds != 0)] *= 0  # most pages of zeros have taken no memory yet
+    stated = old.stated & ~anew
+    return Counts(rows, held, doubts, now, noise, seen.blur, odds, stated, anew, present)

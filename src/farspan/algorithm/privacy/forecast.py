@@ -12,6 +12,7 @@ import numpy as np
 from farspan.accountant import epsilon_of
 from farspan.algorithm.privacy.strips import Strips
 from farspan.arrays import Array
+from farspan.banding import banded
 from farspan.errors import Refused
 from farspan.specs import WITHOUT_NOISE, Forecast
 
@@ -57,11 +58,17 @@ def noise_cost(strips: Strips, value: float) -> float:
     """
     outlet, shape, least = strips.outlet, strips.shape, strips.least_value
     square = strips.m * shape.reach * shape.reach * shape.breadth / outlet.breadth  # of its cap
-    noise = square * outlet.crowding() / outlet.usual * np.square(strips.scales)
-    spreads = _spreads(strips).clip(least, max(value, least))
-    coherent = max(strips.n * value - spreads.sum(), 0) / np.square(spreads).sum()
-    signal = spreads + coherent * np.square(spreads)
-    return float((signal / (1 + signal / noise * strips.published)).sum() / signal.sum())
+    noise = square * outlet.crowding() / outlet.usual
+    signal = _spreads(strips)
+    signal.clip(least, max(value, least), out=signal)
+    coherent = max(strips.n * value - signal.sum(), 0) / np.square(signal).sum()
+    signal += coherent * np.square(signal)
+
+    @banded
+    def kept(signal: Array, scales: Array, published: Array) -> Array:
+        return np.asarray(signal / (1 + signal / (noise * np.square(scales)) * published))
+
+    return float(kept(signal, strips.scales, strips.published).sum() / signal.sum())
 
 
 def _spreads(strips: Strips) -> Array:
@@ -69,7 +76,8 @@ def _spreads(strips: Strips) -> Array:
     counts, hidden = strips.items.counts, ~strips.published
     rows = counts.rows[hidden]
     share = max(rows.sum(), 0) / (rows.clip(0).sum() or 1)
-    return np.asarray(np.where(hidden, share, 1) * strips.spreads)
+    del rows
+    return np.asarray(np.multiply(strips.spreads, share, strips.spreads.copy(), where=hidden))
 
 
 def _tell(strips: Strips, least: float, most: float, ends_plan: bool) -> None:

@@ -5,7 +5,7 @@ An item's *mass* is the sum of the magnitudes of its values. Both are running av
 """
 
 import math
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -16,6 +16,7 @@ from farspan.algorithm.privacy.counts import CLEAR, Awaited, Counts, Earlier, Re
 from farspan.algorithm.privacy.release import Outlet
 from farspan.algorithm.privacy.survey import Survey, sizes_of
 from farspan.arrays import Array
+from farspan.banding import banded
 from farspan.concurrency import both
 from farspan.dataflow.blocks import mapped
 
@@ -37,13 +38,24 @@ class Known(NamedTuple):
 
     def times(self, units: Array) -> "Known":
         """With each item's figures multiplied by its unit."""
+        if (units == 1).all():
+            return self
         return self._replace(**{name: getattr(self, name) * units for name in self._fields[:4]})
 
     def in_rows(self, value: float) -> Earlier:
         """An item without a count has its mass to go by, as if all entries had that `value`."""
+
+        @banded
+        def either(is_counted: Array, count: Array, mass: Array) -> Array:
+            return np.where(is_counted, count, mass / value)
+
+        def chosen(count: Array, mass: Array) -> Array:
+            differs = ~self.is_counted & ((mass != 0) | (count != 0))
+            return either(self.is_counted, count, mass) if differs.any() else count
+
         return self.counts._replace(
-            rows=np.where(self.is_counted, self.counts.rows, self.mass / value),
-            held=np.where(self.is_counted, self.counts.held, self.held / value),
+            rows=chosen(self.counts.rows, self.mass),
+            held=chosen(self.counts.held, self.held),
             noise=self.counts.noise or float(np.median(self.noise)) / value,
         )
 
@@ -55,7 +67,7 @@ class Items(NamedTuple):
     mass: Array
     doubts: Array  # the deviation of each mass
     rise: Array  # of tonight's mass over the parent's, with the sign of the mean's move
-    rise_noise: Array  # the deviation of that on an ordinary night
+    rise_noise: Array  # the deviation of that on an ordinary night; both are 0 in a first job
     noise: float  # the deviation of tonight's sums
     error: float  # the deviation of any one item's sum, with the most bias that it may have
     noise_square: float  # the expected square of the noise on all of the mean
@@ -73,6 +85,13 @@ class Counting(NamedTuple):
     is_plain: bool = False  # whether no centre or row's factor has changed the values
 
 
+class _Moved(NamedTuple):
+    gains: Array
+    of_mean: Array  # the gains of the sums
+    old_sums: Array
+    sums: Array
+
+
 async def measured(
     outlet: Outlet, job: Job, rows: Counting, old: Known, share: float, counted: Counts | None
 ) -> Items:
@@ -80,7 +99,7 @@ async def measured(
 
     Unless the items are `counted` already, their masses or a release of ones counts them.
     """
-    warm, survey = job.layout.inherited > 0, rows.survey
+    warm, survey, compute = job.layout.inherited > 0, rows.survey, outlet.site.compute
     name, usual = f"moments {outlet.planned}", counts.usual_exposure(outlet, job)
     may_count = not counted and survey.is_even and rows.is_plain
     exposure = share * outlet.usual or usual * (_BESIDE_COUNTS if warm and not may_count else 1)
@@ -99,19 +118,29 @@ async def measured(
     values = await counts.released(outlet, job, release)
     fill = await filling(ones) if ones else None
     seen, cut = await both(values(), _cut(outlet, name, rows, _CUT_SHARES[warm] * outlet.usual))
-    old = old.times(rows.units)
-    if seen.sums is seen.mass:  # no value is negative, so a negative mean is noise
-        is_sound = old.counts.stated | (old.mean >= 0)
-        old = old._replace(mass=np.where(is_sound, old.mass, -abs(old.mass)))
+    old = await compute(_in_units, old, rows.units, seen.sums is seen.mass)
     if may_count and not _has_all_entries(outlet, seen, survey.usual_value):
         fill = await filling(bounded.sums_and_counts(rows.matrix, f"{name} 2", bounds, length)[1])
     if fill:
-        earlier = old.in_rows(survey.value_bound)
-        counted, _ = await counts.followed(outlet, job, fill[0], await fill[1](), earlier)
+        earlier = await compute(old.in_rows, survey.value_bound)
+        counted = (await counts.followed(outlet, job, fill[0], await fill[1](), earlier))[0]
+        del earlier
     elif not counted:
-        earlier = old.in_rows(survey.usual_value)
+        earlier = await compute(old.in_rows, survey.usual_value)
         counted, seen = await counts.followed(outlet, job, release, seen, earlier)
-    return await outlet.site.compute(_items, outlet, job, rows, seen, old, counted, cut)
+        del earlier
+    return await compute(_items, outlet, job, rows, seen, old, counted, cut)
+
+
+def _in_units(old: Known, units: Array, are_positive: bool) -> Known:
+    """If no value is negative, a negative mean is noise."""
+
+    @banded
+    def masses(old: Known) -> Array:
+        return np.where(old.counts.stated | (old.mean >= 0), old.mass, -abs(old.mass))
+
+    old = old.times(units)
+    return old._replace(mass=masses(old)) if are_positive and not (old.mean >= 0).all() else old
 
 
 def _has_all_entries(outlet: Outlet, seen: Seen, value: float) -> bool:
@@ -141,25 +170,53 @@ async def _cut(outlet: Outlet, name: str, rows: Counting, exposure: float) -> Ar
 def _items(
     outlet: Outlet, job: Job, rows: Counting, seen: Seen, old: Known, counted: Counts, cut: Array
 ) -> Items:
-    warm, units, noise, present = job.layout.inherited > 0, rows.units, seen.noise, counted.present
-    variances = counts.variances(old.mass, old.noise, noise, rows.survey.usual_value)
-    gains = np.maximum(counts.gains(seen.mass, old.mass, variances, noise), counted.anew)
-    mass = (old.mass + gains * (seen.mass - old.mass)) * present
-    old_sums = old.mean * outlet.rows
-    of_mean = np.maximum(gains * warm, counts.gains(seen.sums, old_sums, variances, noise))
-    sums = (old_sums + of_mean * (seen.sums - old_sums)) * present
-    lags, noises, worst = (sums - seen.sums) / units, noise / units, float(noise / units.min())
-    length = math.sqrt(np.square(noises).sum()) + CLEAR * worst + math.sqrt(np.square(lags).sum())
-    mean = (sums / outlet.rows / units).clip(-rows.row_bound, rows.row_bound)
+    warm, noise, value = job.layout.inherited > 0, seen.noise, rows.survey.usual_value
+
+    def moved(seen: Seen, old: Known, counted: Counts, gains: Array, of_mean: Array) -> _Moved:
+        gains, old_sums = np.maximum(gains, counted.anew), old.mean * outlet.rows
+        of_mean = np.maximum(gains * warm, of_mean)
+        sums = (old_sums + of_mean * (seen.sums - old_sums)) * counted.present
+        return _Moved(gains, of_mean * counted.present, old_sums, sums)
+
+    @banded
+    def lags(units: Array, seen: Seen, *given: Any) -> Array:
+        return np.asarray(abs((moved(seen, *given).sums - seen.sums) / units))
+
+    @banded
+    def mean_noises(units: Array, *given: Any) -> Array:
+        return np.asarray(np.square(moved(*given).of_mean * (noise / units)))
+
+    @banded
+    def vectors(units: Array, seen: Seen, old: Known, counted: Counts, *rest: Array) -> Any:
+        gains, _, old_sums, sums = moved(seen, old, counted, *rest)
+        mean = (sums / outlet.rows / units).clip(-rows.row_bound, rows.row_bound)
+        mass = (old.mass + gains * (seen.mass - old.mass)) * counted.present
+        found = mean * job.settings.centre, mass / units, np.sqrt(gains) * (noise / units)
+        if not warm:
+            return found
+        rise = np.copysign((seen.mass - old.mass).clip(0), seen.sums - old_sums) / units
+        variances = counts.variances(old.mass, old.noise, noise, value)
+        return *found, rise, np.sqrt(variances + noise * noise) / units
+
+    of_mean = counts.gains(seen.sums, old.mean * outlet.rows, old.noise, noise, value, of=old.mass)
+    gains = counts.gains(seen.mass, old.mass, old.noise, noise, value)
+    given, worst = (rows.units, seen, old, counted, gains, of_mean), float(noise / rows.units.min())
+    length = math.sqrt(np.square(noise / rows.units).sum()) + CLEAR * worst
+    most_lag = (own := lags(*given)).max()
+    length += math.sqrt(np.square(own, out=own).sum())
+    del own
+    noise_square = float(mean_noises(*given).sum())
+    mean, mass, doubts, *rises = vectors(*given)
+    rise, rise_noise = rises or [np.broadcast_to(0.0, len(mean))] * 2
     return Items(
-        mean=mean * job.settings.centre,
-        mass=mass / units,
-        doubts=np.sqrt(gains) * noises,
-        rise=np.copysign((seen.mass - old.mass).clip(0), seen.sums - old_sums) * warm / units,
-        rise_noise=np.sqrt(variances + noise * noise) / units,
+        mean=mean,
+        mass=mass,
+        doubts=doubts,
+        rise=rise,
+        rise_noise=rise_noise,
         noise=worst,
-        error=math.hypot(worst, abs(lags).max() + cut[0, 0], cut[1, 0]),
-        noise_square=float(np.square(of_mean * present * noises).sum()),
+        error=math.hypot(worst, most_lag + cut[0, 0], cut[1, 0]),
+        noise_square=noise_square,
         most_error=length + cut[0, 1] + CLEAR * cut[1, 1],
         counts=counted,
     )

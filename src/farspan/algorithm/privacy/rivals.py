@@ -57,8 +57,7 @@ async def rivals(
     counted = strips.items.counts.noise  # the same for the count that gives an item its line
     # An unseen crowd adds to what other rows have along it: about the variance of a usual entry's
     # item. The check's level is that of a pass's steps, which favour popular items under noise.
-    spreads = strips.spreads.clip(0, check.weakest)
-    level = min(check.level, float(np.square(spreads).sum() / (spreads.sum() or 1)))
+    level = min(check.level, await strips.site.compute(_usual, strips.spreads, check.weakest))
     many, gap = max(_SHOWN[0] * few, _SHOWN[1] * counted), max(check.weakest - level, 1e-99)
     largest = many * sums.longest * sums.longest  # of a direction that no pass shows
     if largest <= gap or w.width == strips.job.columns:
@@ -78,6 +77,11 @@ async def rivals(
     seen = np.concatenate([each.seen for each in found])
     first = max(found, key=lambda each: (each.seen.max(initial=0), bool(each.lead)))
     return Rivals(seen + check.level, possible + level, more.seen + check.level, *first[3:])
+
+
+def _usual(spreads: Array, most: float) -> float:
+    total = (own := spreads.clip(0, most)).sum()
+    return float(np.square(own, out=own).sum() / (total or 1))
 
 
 async def _among(

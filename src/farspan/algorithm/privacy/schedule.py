@@ -74,8 +74,9 @@ async def begun(strips: Strips, start: Inherited | None) -> Rounds:
     rounds, items = Rounds(strips), strips.items
 
     def column(values: Array) -> Block:
-        own = (values * strips.scale).astype(np.float32)
-        return strips.constant(lambda strip: strips.of(own, strip)[:, None], 1)
+        return strips.constant(
+            lambda s: (strips.of(values, s) * strips.scale).astype("f4")[:, None], 1
+        )
 
     if start and strips.published.any():
         strips.source.begin("search")
@@ -126,7 +127,9 @@ class _Schedule:
             await rounds.round(self._split(dose, _COLD))
             is_last = number == done + len(doses)
             if number == min(max(_FORECAST_ROUND, done + 1), done + len(doses)):
-                forecast.announce(strips, rounds.values, rounds.checked.miss)
+                await strips.site.compute(
+                    forecast.announce, strips, rounds.values, rounds.checked.miss
+                )
             may_stop = self._fixed is None and number >= _LEAST_ROUNDS
             if is_last or (may_stop and self._is_settled(dose)):
                 await self._look()

@@ -41,6 +41,7 @@ class BoundedSnapshot(Snapshot):
 
     survey: Survey  # of the rows under the row bound
     centred: Centred
+    _old: Known  # a night lets go of it once it has counted
     ones: Matrix  # in place of the rows' values
     counted: Callable[[float], Awaitable[Strips]]
     """The strips again, after a count with that share of the usual exposure. A night lacks it."""
@@ -58,19 +59,19 @@ class BoundedSnapshot(Snapshot):
         matrix = self.ones if job.model.weighting.counts_items else self._valued(raw)
         outlet = await Outlet.open(site, job, source, size, await self._digest(matrix))
         idf = await self._parent_idf() if job.model.weighting.counts_items else None
-        old = await state.known(site, job, source, outlet.rows, idf)
+        self._old = await state.known(site, job, source, outlet.rows, idf)
         if job.model.weighting.counts_items:
-            filled = await self._filled(outlet, old)
+            filled = await self._filled(outlet, self._old)
             own = await site.compute(counts.idf, filled, outlet.rows, job.model.weighting)
             await self._weigh_items(own, outlet.rows)
             if parent and idf is not None:
-                old = await site.compute(self._reweighed, old, idf, parent.rows)
+                self._old = await site.compute(self._reweighed, self._old, idf, parent.rows)
             matrix = self._valued(raw)
         matrix = self._weighted(matrix)
         self.survey = await self._survey(outlet, matrix, bound)
         if self.survey.shrunk < 1:
-            old = old.times(np.array(self.survey.shrunk))
-        counting = partial(self._strips, outlet, matrix, parent, int(size[0]), old)
+            self._old = await site.compute(self._old.times, np.array(self.survey.shrunk))
+        counting = partial(self._strips, outlet, matrix, parent, int(size[0]))
         strips = await counting(filled, 0)
         if not parent:
             self.counted = partial(counting, filled if self.survey.is_even else strips.items.counts)
@@ -82,12 +83,13 @@ class BoundedSnapshot(Snapshot):
         matrix: Matrix,
         parent: Solution | None,
         count: int,
-        old: Known,
         filled: Counts | None,
         share: float,
     ) -> Strips:
         site, job, source = self._site, self._job, self._source
-        self.centred, counted = await self._counted(outlet, matrix, parent, old, filled, share)
+        self.centred, counted = await self._counted(outlet, matrix, parent, filled, share)
+        if parent:
+            del self._old
         _, about, survey, _ = self.centred
         support = await site.compute(rare.support, job, counted)
         exponent = -math.frexp(survey.row_bound)[1]
@@ -124,21 +126,25 @@ class BoundedSnapshot(Snapshot):
         outlet: Outlet,
         matrix: Matrix,
         parent: Solution | None,
-        old: Known,
         filled: Counts | None,
         share: float,
     ) -> tuple[Centred, Items]:
         """From the parent's centre. It counts again if the mean then makes up most of the rows."""
-        site, job, survey = self._site, self._job, self.survey
+
+        def moved(mean: Array, before: Array) -> tuple[Array, float]:
+            centre = centre_of(outlet, mean + before if before.any() else mean, survey)
+            return centre, np.square(centre - before).sum()
+
+        site, job, survey, old = self._site, self._job, self.survey, self._old
         weakest = min(parent.explained_variance) * survey.shrunk**2 if parent else math.inf
         centre = await site.compute(centre_of, outlet, old.mean, survey)
         for number in range(1, _MOST_COUNTS + 1):
             spent, rows = outlet.planned, await centred(outlet, matrix, survey, centre, weakest)
-            about = old._replace(mean=old.mean - centre)
+            about = old._replace(mean=old.mean - centre) if centre.any() else old
             counted = await items.measured(outlet, job, rows.counting, about, share, filled)
             filled = counted.counts
-            centre = await site.compute(centre_of, outlet, counted.mean + centre, survey)
-            is_off = np.square(centre - rows.centre).sum() > rows.survey.mean_square / 2
+            centre, distance = await site.compute(moved, counted.mean, centre)
+            is_off = distance > rows.survey.mean_square / 2
             if not is_off or number == _MOST_COUNTS:
                 break
             if rows.centre.any():

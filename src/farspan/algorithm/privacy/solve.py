@@ -32,10 +32,12 @@ async def solve(snapshot: BoundedSnapshot) -> tuple[Rows, Components]:
     """Refuses the job if its forecast or its measured cost is over the limit."""
     strips = await snapshot.strips()
     start, k, outlet = await state.inherited(strips), strips.k, strips.outlet
-    is_few, length = _lacks_items(strips), rare.clearer_length(strips)
+    is_few, length = await strips.site.compute(
+        lambda: (_lacks_items(strips), rare.clearer_length(strips))
+    )
     if counts_again := is_few or length:  # after the forecast, so that a refusal spends little
         await strips.measure()
-        forecast.before_passes(strips)
+        await strips.site.compute(forecast.before_passes, strips)
         share = _RECOUNTS[is_few]
         if length:
             strips = strips.under(await rare.widened(strips, snapshot.ones, length, share))
@@ -43,7 +45,7 @@ async def solve(snapshot: BoundedSnapshot) -> tuple[Rows, Components]:
             strips = await snapshot.counted(share)
     rounds = await schedule.begun(strips, start)
     if not (start or counts_again):
-        forecast.before_passes(strips)
+        await strips.site.compute(forecast.before_passes, strips)
     centre = snapshot.centred.centre
     counts_far_rows = bool(centre.any()) and outlet.most_breadth < math.inf
     with outlet.keeping((outlet.most - outlet.usual) / 2 * counts_far_rows):
@@ -56,14 +58,15 @@ async def solve(snapshot: BoundedSnapshot) -> tuple[Rows, Components]:
     forecast.refuse_if_dear(strips, cost, cost, _remedy(strips, found, far, centre))
 
     along_parent = await _along_parent(strips, found) if strips.job.has_parent else None
+    mass_noise, count_noise = await strips.site.compute(_usual_doubts, strips)
     privacy = Privacy(
         row_bound=snapshot.survey.row_bound,
         bounded_share=snapshot.survey.bounded_share,
         epsilon=epsilon_of(outlet.mu_squared),
         delta=DELTA,
         mu_squared=outlet.mu_squared,
-        mass_noise=float(np.median(strips.items.doubts)) / strips.n,
-        count_noise=float(np.median(strips.items.counts.doubts)) / strips.n,
+        mass_noise=mass_noise,
+        count_noise=count_noise,
         distance_bound=strips.survey.row_bound if centre.any() else None,
         centre=[(int(column), float(centre[column])) for column in np.flatnonzero(centre)],
         has_far_rows=far.lost > 0 and not far.possible,
@@ -74,7 +77,7 @@ async def solve(snapshot: BoundedSnapshot) -> tuple[Rows, Components]:
     return strips.rows, Components(
         w,
         found.values[:k],
-        quality.stated(strips, found, far, centre),
+        await strips.site.compute(quality.stated, strips, found, far, centre),
         trace=quality.total(strips, found)[0],
         spares=state.spares(strips, found.w, privacy.row_bound),
         reliability=await quality.reliability(strips, found),
@@ -82,8 +85,13 @@ async def solve(snapshot: BoundedSnapshot) -> tuple[Rows, Components]:
         along_parent=along_parent,
         spare_values=found.values[k:],
         privacy=privacy,
-        mean=strips.items.mean + centre,
+        mean=await strips.site.compute(np.add, strips.items.mean, centre),
     )
+
+
+def _usual_doubts(strips: Strips) -> list[float]:
+    """Of the masses and of the counts, for each row."""
+    return [float(np.median(own.doubts)) / strips.n for own in (strips.items, strips.items.counts)]
 
 
 def _with_parent(found: schedule.Found, before: float) -> schedule.Found:

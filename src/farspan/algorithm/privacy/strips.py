@@ -19,6 +19,7 @@ from farspan.algorithm.privacy.release import Outlet
 from farspan.algorithm.privacy.survey import Survey
 from farspan.algorithm.rows import Rows
 from farspan.arrays import Array
+from farspan.banding import banded
 from farspan.codec.exact import pack, unpack
 from farspan.concurrency import together
 from farspan.dataflow.blocks import Block, Deferred, cached, cached_if_room, mapped
@@ -64,12 +65,15 @@ def _relative(weights: Array | None, rows: Array) -> Array:
     return np.asarray((weights / math.sqrt(square)).clip(_LIGHTEST), np.float64)
 
 
-def _sizes(items: Items, values: Array) -> Array:
-    """The items' masses over their usual `values`. Counts tell them where noise hides them."""
+@banded
+def _sizes(items: Items, weights: Array, value: float) -> Array:
+    """The items' masses over their usual values. Counts tell them where noise hides them."""
+    values = value * weights
     least, most = ((items.mass + each * items.doubts) / values for each in (-_LIKELY, _LIKELY))
     return np.asarray(items.counts.rows.clip(least, most).clip(0))
 
 
+@banded
 def _are_large(items: Items, value: float, directions: int) -> Array:
     """Whether each item's line may rise above the noise of a large job's passes."""
     counts, faint = items.counts, _FAINT * directions
@@ -102,22 +106,29 @@ class Strips:
         self._numbers, self._seeds = count(), count(outlet.seed())
         counted, value = items.counts, survey.usual_value
         weights = _relative(rows.matrix.item_factors, counted.rows * support.shown)
-        sizes = _sizes(items, value * weights)
+        sizes = _sizes(items, weights, value)
         crossing = support.shown & (job.layout.small or _are_large(items, value, self.m))
         crossing[np.argsort(-sizes, kind="stable")[: 4 * self.m]] = True
         self._places = self._by_strip(np.flatnonzero(crossing))
         self.published = crossing & support.shown
         """Whether each item may have loadings."""
-        self.counts = sizes.clip(1) * self.published
-        """About the rows that each item's mass is worth, or 0 if it is not published."""
-        self.spreads = sizes * np.square(weights * (value * self.scale))
         is_strict = outlet.most_breadth < FIRST_BREADTH
         popular = np.quantile(sizes[crossing], 1 - _POPULAR[is_strict])
         popular = max(popular, _SURE * min(items.doubts.min() / value, counted.doubts.min()))
-        scales = np.sqrt(np.sqrt((sizes / popular).clip(1)))
-        scales *= np.sqrt(weights) if is_strict else weights  # or rare items would set all noise
-        self.scales = np.where(crossing, scales, np.inf)
+
+        @banded
+        def figures(
+            sizes: Array, weights: Array, crossing: Array, shown: Array
+        ) -> tuple[Array, ...]:
+            scales = np.sqrt(np.sqrt((sizes / popular).clip(1)))
+            scales *= np.sqrt(weights) if is_strict else weights  # or rare items set all noise
+            spreads = sizes * np.square(weights * (value * self.scale))
+            return spreads, np.where(crossing, scales, np.inf), sizes.clip(1) * shown
+
+        self.spreads, self.scales, self.counts = figures(sizes, weights, crossing, self.published)
+        """A count is about the rows that an item's mass is worth, or 0 if it is not published."""
         self.trace = outlet.entries * (survey.usual_value * self.scale) ** 2 or 1.0
+        self.centre_square = float(np.square(items.mean * self.scale).sum())
         self.least_value = 1e-12 * self.trace / job.columns
         self.farthest = survey.row_bound * self.scale
         """The length to which every row is held."""
@@ -161,10 +172,11 @@ class Strips:
         some.site_rows = self.site_rows // ones_in
         some.n = int(some.site_rows.sum())
         some._places = self._by_strip(items)
-        some.published = np.isin(np.arange(len(self.counts)), items)
-        some.counts, some.spreads = (
-            each * some.published * (some.n / self.n) for each in (self.counts, self.spreads)
-        )
+        some.published = np.zeros(len(self.counts), bool)
+        some.published[items] = True
+        some.counts, some.spreads = np.zeros((2, len(self.counts)))
+        for part, whole in (some.counts, self.counts), (some.spreads, self.spreads):
+            part[items] = whole[items] * (some.n / self.n)
         some.lines = self.lines.of(some.rows, some.places)
         return some
 

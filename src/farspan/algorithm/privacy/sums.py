@@ -158,8 +158,7 @@ class Sums:
 
     def __init__(self, strips: Strips) -> None:
         self._strips, self._outlet, self._site = strips, strips.outlet, strips.site
-        centre = strips.items.mean * strips.scale
-        self._centre_square = float(np.square(centre).sum())
+        self._centre_square = strips.centre_square
         self.longest = strips.farthest + math.sqrt(self._centre_square)
         """No centred row is longer."""
         self.slack = 0.0
