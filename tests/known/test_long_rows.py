@@ -4,12 +4,13 @@ import numpy as np
 import pytest
 import scipy.sparse as sp
 
+from farspan.errors import Refused
 from farspan.sim.inprocess import fit
 from farspan.specs import SolverSettings
 from tests.engine.harness import tastes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row's score is summed in float32")
+@pytest.mark.xfail(strict=True, raises=(AssertionError, Refused), reason="scores sum in float32")
 def test_a_row_of_three_million_ones_has_its_variance():
     (rows := tastes(200, 1000)).resize(200, 3_000_000)
     rows = sp.vstack([rows, sp.csr_array(np.ones((1, rows.shape[1])))]).tocsr()

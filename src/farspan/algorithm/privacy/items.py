@@ -40,7 +40,15 @@ class Known(NamedTuple):
         """With each item's figures multiplied by its unit."""
         if (units == 1).all():
             return self
-        return self._replace(**{name: getattr(self, name) * units for name in self._fields[:4]})
+        own = (name for name in self._fields[:4] if getattr(self, name).any())
+        return self._replace(**{name: getattr(self, name) * units for name in own})
+
+    def once_counted(self) -> "Known":
+        """Without what only tonight's count needs."""
+        none = np.broadcast_to(0.0, len(self.mean))
+        return self._replace(
+            held=none, counts=self.counts._replace(rows=none, held=none, odds=none)
+        )
 
     def in_rows(self, value: float) -> Earlier:
         """An item without a count has its mass to go by, as if all entries had that `value`."""

@@ -62,6 +62,7 @@ class BoundedSnapshot(Snapshot):
         self._old = await state.known(site, job, source, outlet.rows, idf)
         if job.model.weighting.counts_items:
             filled = await self._filled(outlet, self._old)
+            self._old = self._old.once_counted()
             own = await site.compute(counts.idf, filled, outlet.rows, job.model.weighting)
             await self._weigh_items(own, outlet.rows)
             if parent and idf is not None:
