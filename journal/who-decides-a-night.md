@@ -14,6 +14,10 @@ it accepts a job, and again when it commits one, since a whole job may commit wh
 runs. Each other site applies it until it promises, because a new home may lack a commit that they
 have. A version that is held back or rolled back when the job is accepted does not count.
 
+The versions of later nights count too. Otherwise the correction of an old night, which a healthy site
+never sealed, would take that site out of the present version. Labels need not be dates, so nights are
+ordered by the numbers of their first jobs.
+
 A scheduler only asks which job is the night's, and says whether its own deadline has passed
 (`jobs/nights.py`). Its own site answers if a job stands, so a rerun needs no home. Otherwise the home
 looks again under a lock, and starts one. After a partial version the scheduler asks once more, so a

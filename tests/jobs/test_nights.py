@@ -69,6 +69,21 @@ async def test_a_rerun_finds_the_whole_night_while_a_site_is_down(stage, down):
 
 
 @on_stage()
+async def test_an_old_night_takes_no_site_out_of_a_later_one(stage):
+    await allow_absence(stage, "c")
+    await seal(stage, "ab")
+    await night(stage, "a", 1)
+    for site in SITES:
+        await stage.rows[site].seal("d", "tue")
+    await stage.commit("tue", wait_for_seal="tue")
+    assert (await night(stage, "a", 1)).job == "m-mon-partial"
+    await stage.put("a", "correction")
+    with pytest.raises(Refused, match="already has the night tue with the rows of site c"):
+        await night(stage, "a", 1)
+    assert (await latest_at(stage, "b")).job == "tue"
+
+
+@on_stage()
 async def test_a_night_that_is_rolled_back_may_be_computed_without_a_site(stage):
     await allow_absence(stage, "c")
     await stage.commit("before")

@@ -123,9 +123,9 @@ class Admission:
         return kept
 
     def _unserved(self, request: JobRequest) -> tuple[int, ...]:
-        """The versions of its night that are held back, rolled back or overtaken."""
+        """The versions since its night that are held back, rolled back or overtaken."""
         state, versions, name = self._site.state, self._site.versions, request.model
-        jobs = night_rules.jobs_of(state, state.model(name), request.wait_for_seal)
+        jobs = night_rules.jobs_since(state, state.model(name), request.wait_for_seal)
         return tuple(
             number
             for number in (job.definition.version for job in jobs)

@@ -53,8 +53,8 @@ class Definition(Struct, frozen=True, kw_only=True):
     arithmetic: str  # the home's fingerprint, which is also the version of the job's messages
     windowed: bool = False  # then the sites cut only once they know the job's day
     meant: Meant = Meant("")  # the dataset, as it was with `columns` columns
-    # Its night's versions that readers did not get, and that it may replace although it lacks some
-    # of their sites. None: it may replace any.
+    # The versions since its night that readers did not get, and that it may replace although it
+    # lacks some of their sites. None: it may replace any.
     unserved: tuple[Count, ...] | None = None
 
     @property
