@@ -1,10 +1,10 @@
 """A file or folder, on a local disk or in an object store."""
 
-import fcntl
 import io
 import os
 import re
 import signal
+import sys
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
@@ -22,7 +22,9 @@ from farspan.stores import is_disk_fault, is_outage
 
 COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
 VERSION_KEYS = ("ETag", "Last-Modified", "generation")  # as S3, Azure and Google call them
-URL = re.compile(r"(?P<scheme>[a-z][a-z0-9+]*://)(?P<keys>[^/@:]*:[^@]*@)?(?P<rest>[^?]*)(\?.*)?")
+URL = re.compile(
+    r"(?P<scheme>(?i:[a-z][a-z0-9+]*)://)(?P<keys>[^/@:]*:[^@]*@)?(?P<rest>[^?]*)(\?.*)?"
+)
 
 
 class State(NamedTuple):
@@ -133,8 +135,10 @@ class File:
 
     def may_have_writer(self) -> bool:
         """Linux grants no read lease on a file that is open for writing. Nor may NFS on any."""
-        if not self.is_local:
+        if not self.is_local or sys.platform != "linux":
             return False
+        import fcntl
+
         with suppress(OSError), open(self.path, "rb") as raw:
             fcntl.fcntl(raw, fcntl.F_SETSIG, signal.SIGURG)  # which, unlike SIGIO, ends no process
             try:
@@ -154,7 +158,7 @@ class File:
 def shown(place: str | os.PathLike[str]) -> str:
     """A path or URL as messages may show it."""
     url = URL.fullmatch(os.fspath(place))
-    return url["scheme"] + url["rest"] if url else os.fspath(place)
+    return url["scheme"].lower() + url["rest"] if url else os.fspath(place)
 
 
 def locate(place: str | os.PathLike[str]) -> File:
@@ -163,6 +167,7 @@ def locate(place: str | os.PathLike[str]) -> File:
     if not (url := URL.fullmatch(text)):
         return File(pyarrow.fs.LocalFileSystem(), PurePosixPath(_absolute(text)), name)
     start, stop = url.span("rest")
+    text = url["scheme"].lower() + text[url.end("scheme") :]
     escaped = (
         text if text.startswith("file:") else text[:start] + _escape(url["rest"]) + text[stop:]
     )
