@@ -129,6 +129,8 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A small night's total variance](a-small-night-s-total.md)
 - [Accuracy and ratings of small private jobs](small-private-jobs.md)
 - [Items that no row has](items-that-leave.md)
+- [Items go by their rows, not by their masses](items-by-their-rows.md)
+- [Why nights are refused under both powers, and in a long year](weighted-nights.md)
 - [What a few long rows can hide from a private job](hidden-crowds.md)
 - [Trends that creep past the spares](creeping-trends.md)
 - [One loop for private jobs](private-loop.md)
@@ -142,6 +144,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 
 <details><summary>Bugs</summary>
 
+- [Private versions stated less than they knew](bug-figures-that-decided-nothing.md)
 - [False ratings, variances and shares under `private`](bug-false-private-figures.md)
 - [A few heavy listeners raise the reported cost far above the true one](bug-heavy-listeners-overpriced.md)
 - [A private IDF job's result followed how files were packed](bug-idf-followed-packing.md)

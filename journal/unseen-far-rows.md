@@ -26,3 +26,5 @@ Whatever a job decides from its releases, a test that refuses 98% of the nights 
   On the catalogue's "a new large value beside years", 30 of 30 draws are refused.
 
 **Such a version still commits,** and its `privacy_cost` refers to the rows under both bounds.
+
+Since release 0.12.0 it does not: [each site measures its own far rows](bug-figures-that-decided-nothing.md#far-rows).

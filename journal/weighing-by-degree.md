@@ -90,7 +90,7 @@ First private jobs on split 1, as recall and the share of items resolved:
 The short loop is that of commit 8355fe95. An item's noise is set by the largest value that any row
 may add, and under an item power that is a rare item's. So popular items get a rare item's noise on
 far smaller values. That is our reading of the loss. A cap that follows each item's weight may remove
-it, and was not tried.
+it, and was [built later](items-by-their-rows.md).
 
 The reconstruction search takes `--powers`, and its observer divides the published weights out. To
 show that this observer works, it attacked an open job on CiteULike-a at k = 64, and rebuilt 187 of

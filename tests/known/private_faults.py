@@ -82,6 +82,7 @@ LATER = {
     "drawn/fresh 1010: a cap cuts the variance of a wide item": {"unforeseen"},
     "drawn/fresh 8008: cautious ratings": {"refused"},
     "drawn/sweep 12": {"total"},
+    "trends/chain 20669: 17 new long rows": {"unforeseen"},
     "trends/none, no spare": {"rise of the cost"},
     "trends/under the components, no spare": {"rise of the cost"},
     "variances/6 rows along a weak component": {"stated_error"},

@@ -3,7 +3,10 @@
 import numpy as np
 import pytest
 
+from farspan.algorithm.privacy import rivals
 from farspan.algorithm.privacy.spikes import spikes
+from tests.privacy.judge import NOTHING_SPARE
+from tests.privacy.rows import clicks, private
 
 
 def draws(size, value, rows=0, count=200):
@@ -43,3 +46,21 @@ def test_a_faint_spike_is_hinted_far_more_often_than_none():
         for value in (0, 1.5)
     )
     assert none < 0.3 and faint > 0.8
+
+
+def test_a_spike_that_the_shorter_rows_can_explain_costs_nothing(monkeypatch):
+    """Chance gives them one in about one look of 100. Here every look has a huge one."""
+    among, looks = rivals._among, []
+
+    async def only_shorter(*known):
+        return await among(*known) if known[-1] == "shorter" else rivals.Rivals()
+
+    def spiked(*gram):
+        looks.append(found := spikes(*gram))
+        return found._replace(seen=np.array([1e30]), possible=0.0)
+
+    parent = private(sites := clicks(20_000, 1000, 10, "equal", tastes=40), 8)
+    monkeypatch.setattr(rivals, "_among", only_shorter)
+    monkeypatch.setattr(rivals, "spikes", spiked)
+    quality = private(sites, 8, parent, allowance=NOTHING_SPARE).solution.quality
+    assert looks and quality.privacy_cost - quality.unseen_cost < 0.5

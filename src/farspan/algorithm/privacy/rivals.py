@@ -94,7 +94,8 @@ async def _among(
     then count in full. It is chosen only if those are less than the noise that it saves.
 
     So few probes give the other rows a spike by chance in about one job of 100, and it stays. So
-    once a scout has been led after a spike, only what those rows cannot explain counts.
+    once a scout has been led after a spike, only what those rows cannot explain counts. That
+    always holds for the shorter rows, which passes and searches take whole, and see more clearly.
     """
     strips, row = w.strips, sums.longest * sums.longest
     wide, close = (min(most, mu / strips.outlet.breadth) for mu in (_MOST_ANY, _MOST_BROAD))
@@ -118,7 +119,8 @@ async def _among(
             far, most, narrow = far.only(narrow=False), close, max(squares, 0)
 
     pool = pools[name, most > wide]
-    spent, most, was_led = 0.0, min(most, _GRAMS[1] * needed), bool(pool.mean.ndim)
+    spent, most = 0.0, min(most, _GRAMS[1] * needed)
+    was_led = bool(pool.mean.ndim) or name == "shorter"
     while True:
         exposure = min(max(spent, _GRAMS[0] * needed), most - spent)
         noise, spent = pool.add(*await sums.gram(far, exposure)), spent + exposure

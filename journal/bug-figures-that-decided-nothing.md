@@ -1,0 +1,27 @@
+# Private versions stated less than they knew
+
+A review of the known issues found three figures that a job had, and either did not state or did not act on. The tests are in tests/privacy/test_refusals.py.
+
+## The cost
+
+`privacy_cost` left out `unseen_cost`, though the limit applied to their sum. With the limit raised, a job stated 0.45% for a miss of 94%. It now includes it. The next night still starts from the part that was seen.
+
+## Far rows
+
+Beside a column such as years, a night committed with 56% missed for a stated 0.02%, because [no noisy count can see one row](unseen-far-rows.md).
+
+- **Fix.** Each site sums exactly what the distance bound took from its rows, in all and outside the components, and tells the others the power of two over each. The first widens the variances' bounds, and the second is a cost.
+  A site under a hundredth of the weakest component's value sends 0.
+- **Why not a refusal at the site,** which needs no message? A job that accepts any cost would then state a false one, and the same job with a higher limit would not repeat its bits.
+- **Cost.** The two numbers are outside the guarantee, and show about how far out one row lies. So a job under an `epsilon` keeps the noisy count, and counts what that cannot rule out as unseen. It is then nearly always refused until the column is centred.
+  Without an `epsilon`, a night saves the 0.08 to 0.26 of exposure that it spent on counts.
+- The night whose means left their bound was of a table in which 30 rows go blank. Those are far rows, which a night could overlook, and it now states no `mean_noise`. That is by reading, since the failing draw is gone.
+
+## Variances without a bound
+
+`variance_error` was null from 1 on, and such a job committed. It is now stated at any size. A variance whose lower end is 0 is measured again with four times the exposure, while that lasts. After that, its share counts as unseen.
+
+At first that refused 6 cases of the catalogue, in which the variances were within 17%. Their lower ends were 0 only because the bands' sums of scores and of rows are very noisy if a component lies in a few rows, and those bound the centring.
+One more small sum, of all scores under the row bound, bounds it far better. It takes a twentieth of the variances' exposure. A bound from the released mean's error did not do, as clipping makes that wide on heavy tails.
+
+A null bound still commits if such components together hold under 1% of the variance, as when k exceeds the rank.
