@@ -31,10 +31,13 @@ from farspan.client.connection import Connection, url
 from farspan.config import Limits
 from farspan.errors import FarspanError
 from farspan.jobs.api import JobRequest
+from farspan.jobs.footprint import Size, footprint
+from farspan.jobs.protocol import Demand
 from farspan.node.lag import LONG_S
 from farspan.node.tuning import allow_many_files
 from farspan.rows.api import BUCKETS, MAX_WINDOW_DAYS, DayLines, HistoryRequest, LoadRequest
 from farspan.rows.batch import MAX_BATCH_ROWS, Batch
+from farspan.runtime.memory import Room
 from farspan.sim.federation import Federation
 from farspan.specs import MAX_COLUMNS, ModelSpec, SolverSettings, Weighting
 
@@ -46,10 +49,10 @@ SAVE_EVERY_S, KILL_AFTER_S, DEAD_FOR_S = 0.2, 2.0, 5.0
 class Rig:
     """A federation whose first site has a second client, which saves a row five times a second."""
 
-    def __init__(self, federation, kill):
+    def __init__(self, federation, kill, faults):
         self.federation, self.site, self.kill = federation, federation.sites[0], kill
         self.clients = [self.client(site) for site in federation.sites]
-        self.home, self.faults = self.clients[0], []
+        self.home, self.faults = self.clients[0], faults
         self.nodes = [(site, node) for site in federation.sites for node in federation.nodes(site)]
         self.home.rows.create_dataset("pulse", columns=1)
         self._numbers, self._saved, self._read_bytes = count(), 0, dict.fromkeys(self.nodes, 0)
@@ -120,7 +123,7 @@ class Rig:
 
     def check_saved(self):
         keys = [f"p{number}" for number in range(self._saved)]
-        found = self.home.rows.erase("pulse", keys).found
+        found = self.home.rows.erase("pulse", keys).found if keys else 0
         self.check(found == len(keys), f"{found} of {len(keys)} acknowledged rows are there")
 
     def _save(self, done):
@@ -334,6 +337,26 @@ def jobs(rig, rows, columns, length, k, weighting=PLAIN, **settings):
         rig.job("a night" if night else "a cold job", total, **settings)
 
 
+def least_bytes(rows, columns, length, k, private=True):
+    """The least `memory_bytes` with which the plan lets a night run."""
+    job = {"weighting": PLAIN, "settings": SolverSettings(), "message_bytes": 0}
+    rooms = [Room(1, GIB, 2**40, 2**40)] * 3
+    size = Size(int(1.2 * rows), int(1.2 * rows * length), 0)
+    return footprint(
+        Demand(columns=columns, k=k, warm=True, **job), size, rooms, private
+    ).least_budget_bytes
+
+
+def tightest(start, scale):
+    """Tall, wide and large-k private jobs, each under the least memory that its plan asks for."""
+    for shape in (
+        (int(250_000 * scale), 3000, 8, 200),
+        (40_000, int(4e6 * scale), 30, 8),
+        (6000, 8000, 150, int(400 * scale)),
+    ):
+        jobs(start(memory_bytes=least_bytes(*shape)), *shape, rounds=3)
+
+
 def large_k(start, scale):
     """A private job at k = 1,024."""
     jobs(start(2, memory_bytes=4 * GIB), 6000, 8000, 150, int(1024 * scale), rounds=3)
@@ -371,25 +394,27 @@ CASES = {
     case.__name__: case
     for case in (
         *(datasets, ledger, window, commit, erasure, batches, connections),
-        *(large_k, tall, tall_open, wide, wide_weighted, widest),
+        *(large_k, tall, tall_open, wide, wide_weighted, widest, tightest),
     )
 }
 
 
 def faults_of(case, folder, scale=1.0, kill=False):
     """What went wrong in a case."""
+    faults, numbers = [], count()
     with ExitStack() as stack:
-        rigs = []
 
         def start(sites=1, **settings):
-            settings = {"threads": 1, "memory_bytes": GIB} | settings
-            federation = stack.enter_context(Federation(folder, sites, wan=None, **settings))
-            rigs.append(Rig(federation, kill))
-            return rigs[0]
+            """It ends the case's last federation."""
+            stack.close()
+            own = Path(folder, str(next(numbers)))
+            settings = {"threads": 1, "memory_bytes": GIB, "wan": None} | settings
+            rig = Rig(stack.enter_context(Federation(own, sites, **settings)), kill, faults)
+            stack.callback(rig.check_saved)
+            return rig
 
         case(start, scale)
-        rigs[0].check_saved()
-        return rigs[0].faults
+    return faults
 
 
 def main():

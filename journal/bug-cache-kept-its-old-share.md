@@ -8,5 +8,6 @@ The two nodes had each been through two failed attempts, whose [memory was not f
 The plan's least memory also left out the matrices that grow with k squared when it compared with the machine's memory, and counted a cold job's, though its nights have more scouts.
 
 **Fix.** A node works its shares out five times a second, counts a version from the moment that it begins to load, and moves what is over the limit to disk. The plan counts a night's matrices, in both comparisons.
+Jobs also leave six times the size of the site log's checkpoint to its tables, which no budget had: 20M erased keys are 140 MB of it. That factor is an estimate, from the copies that a node holds.
 
 **Tests.** `tests/limits/test_room.py`, and the tests of budgets in `tests/engine/test_large_k.py`.

@@ -16,6 +16,7 @@ from farspan.node.node import Node
 from farspan.runtime import attempts, scratch, service
 from farspan.runtime.scratch import Key, Scratch, Worth
 from farspan.runtime.spill import Spill
+from farspan.sitelog import machine
 from farspan.specs import SolverSettings
 from tests.engine.harness import Run, split, tastes
 from tests.engine.test_forms import Sites
@@ -38,7 +39,9 @@ async def two_sites(folder, memory_bytes=1024 * MIB):
         await eventually(lambda: all(len(node.host.log.live()) == 3 for node in nodes))
         with patient_clients():
             matrices = split(tastes(30_000, 900), (0.98, 0.02))
-            yield await asyncio.to_thread(Run, Sites(layout), matrices, 4), nodes[:3]
+            run = await asyncio.to_thread(Run, sites := Sites(layout), matrices, 4)
+            run.sites = sites
+            yield run, nodes[:3]
     finally:
         await asyncio.gather(*(node.stop() for node in nodes))
         layout.close()
@@ -149,6 +152,18 @@ def test_a_running_job_makes_room_for_scoring(tmp_path, monkeypatch):
             gate.set()
             await fitting
 
+    asyncio.run(main())
+
+
+def test_jobs_leave_room_for_the_erased_keys(tmp_path, monkeypatch):
+    async def main():
+        async with two_sites(tmp_path) as (run, nodes):
+            await asyncio.to_thread(
+                run.clients[0].rows.erase, run.name, np.arange(10**5, 2 * 10**5)
+            )
+            await eventually(lambda: all(node.engine.taken_bytes() > 3 * MIB for node in nodes))
+
+    monkeypatch.setattr(machine, "COMPACT_BYTES", 2**19)
     asyncio.run(main())
 
 

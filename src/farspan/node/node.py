@@ -48,7 +48,7 @@ class Node:
         scores = ScoreService(
             host, self.rows, self.versions.reads, lambda: self.jobs.site.state.history.losses
         )
-        self.engine.taken_bytes = scores.cache.size_bytes
+        self.engine.taken_bytes = lambda: scores.cache.size_bytes() + host.log.memory_bytes()
         self.backups = BackupService(self.jobs.site, RELEASE, folder.FORMAT_VERSION)
         farms = FarmWatch(host, scores.sample, self.versions.reads, self.engine.is_busy)
         status = Status(host, self.process, self.rows, self.versions, self.border, self.jobs, farms)

@@ -12,6 +12,7 @@ _IDLE_BYTES = 160 * 2**20  # of those, unless the node has had to compile kernel
 _LEAST_BUDGET_BYTES = 200 * 10**6  # a smaller one only says to keep nothing in memory
 _OPEN_COLUMN_BYTES = 32
 _PRIVATE_COLUMN_BYTES = 160
+_GAP_BYTES = 8  # for each column, in a heap that has had their messages
 _LEAST_USABLE_BYTES = 32 * 2**20  # or three quarters of the budget, even beside the libraries
 _STRIP_TASK_ARRAYS = 3  # strip-sized arrays that a task holds, on average
 _TASKS_PER_THREAD = 2  # since half of them wait for other nodes
@@ -78,7 +79,8 @@ def least_budget_bytes(job: Shape, shard_bytes: int, budget_bytes: int) -> int:
     """With what cannot go to disk. It is 0 for a modest job if no node could keep the budget."""
     if budget_bytes < _LEAST_BUDGET_BYTES and job.solver_bytes < _LIBRARY_BYTES:
         return 0
-    return least_bytes(job, shard_bytes) - _LIBRARY_BYTES + _IDLE_BYTES
+    unused_bytes = _LIBRARY_BYTES - _IDLE_BYTES - _GAP_BYTES * job.columns
+    return least_bytes(job, shard_bytes) - max(unused_bytes, 0)
 
 
 class Room(NamedTuple):

@@ -30,6 +30,7 @@ from farspan.transport import attempts
 from farspan.transport.rpc import Rpc
 
 HAND_OVER_TIMEOUT_S = 2.0
+MEMORY_A_STORED_BYTE = 6
 FAR_BEHIND = 1024  # entries
 SETTING_RETRY_S = 1.0
 ATTEMPT_TIMEOUT_S = 4.0  # outlasts an election
@@ -370,6 +371,11 @@ class SiteLog:
             folder = self._hung_folder or self._data_dir
             return f"node {self._node} has a disk that hangs, under {folder}; mend or replace it"
         return diagnose(self._replica.core, self._replica.disk_error) or self._upgrading.trouble()
+
+    def memory_bytes(self) -> int:
+        """About what the tables take, with their indexes, their checkpoint and the next one."""
+        tables = self._replica.core.journal.checkpoint.tables
+        return MEMORY_A_STORED_BYTE * sum(map(len, tables.values()))
 
     def backlog(self) -> str | None:
         """If this node is so far behind that its answers would wait, by how much."""

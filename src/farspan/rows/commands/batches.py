@@ -255,9 +255,18 @@ def stop_full_loads(state: State, ledger: Ledger, day: date | None) -> None:
 
 
 def note_rows(
-    state: State, ledger: Ledger, entry: Entry, last: Receipt, rows: int, members: list[str]
+    state: State,
+    ledger: Ledger,
+    entry: Entry,
+    last: Receipt,
+    rows: int,
+    members: list[str],
+    is_whole: bool = False,
 ) -> None:
-    """After a load or a program's batch has been entered, given its last receipt."""
+    """After a load or a program's batch has been entered, given its last receipt.
+
+    `is_whole` says that no file is lost, which spares each day of a history a look at all files.
+    """
     if not (rows or last.full_since_us):
         return
     writers = ledger.writers[last.day.toordinal() if last.day else 0] = ledger.writers_of(last.day)
@@ -270,7 +279,7 @@ def note_rows(
     if last.full_since_us:
         writers.full_since_us = max(writers.full_since_us, last.full_since_us)
         ledger.full_loads.append(last)
-        if losses.lost_for_full_load(state, ledger, last.day, members):
+        if not is_whole and losses.lost_for_full_load(state, ledger, last.day, members):
             _give_up_lost(state, ledger, entry, last, members)
 
 

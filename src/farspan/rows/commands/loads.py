@@ -108,8 +108,10 @@ class _Commit(Change):
             overlaps.note(state, ledger, days)
         time_us = self.when.stamp(ledger, entry)
         loads = [_counted(ledger.open_loads.pop(each.load.id), time_us) for each in days]
+        replaces_days = sum(load.full or load.corrects for load in loads) > 1
+        is_whole = replaces_days and not losses.any_lost(state, ledger, self.members)
         for running, load in zip(days, loads, strict=True):
-            self._enter(state, entry, running, load, revised)
+            self._enter(state, entry, running, load, revised, is_whole)
             if shares_days:
                 corrections.keep_apart(ledger, load)
             self._note(ledger, running, load, remembers)
@@ -123,7 +125,13 @@ class _Commit(Change):
         return loads
 
     def _enter(
-        self, state: State, entry: Entry, running: OpenLoad, load: Load, revised: bool
+        self,
+        state: State,
+        entry: Entry,
+        running: OpenLoad,
+        load: Load,
+        revised: bool,
+        is_whole: bool,
     ) -> None:
         """A correction takes the place of its whole day, or else of the newest load's stamp."""
         ledger, since_us = state.ledger(self.dataset), running.since_us if load.full else None
@@ -144,7 +152,7 @@ class _Commit(Change):
         enter(ledger, [*batches, (file, last)])
         if load.full or (since_us and not revised):
             stop_full_loads(state, ledger, load.day)
-        note_rows(state, ledger, entry, last, load.rows, self.members)
+        note_rows(state, ledger, entry, last, load.rows, self.members, is_whole)
         if revised and since_us == load.time_us and not load.rows:  # its day has no writer left
             ledger.writers_of(load.day).full_since_us += 1
 

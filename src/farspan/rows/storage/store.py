@@ -15,6 +15,7 @@ from typing import Annotated
 import numpy as np
 from msgspec import Meta, Struct
 
+from farspan.concurrency import in_turns
 from farspan.disk import is_lost, reading_from, write_durably
 from farspan.errors import Refused, Unavailable
 from farspan.failpoints import failpoint
@@ -241,7 +242,7 @@ class Store:
         )
         holders: dict[str, tuple[str, ...]] = dict.fromkeys(names, ())
         by_node = defaultdict[str, dict[str, str]](dict)  # the file that each copy there is of
-        for name, file in files.items():
+        async for name, file in in_turns(files.items()):
             for node in file.intact_on(file.copies):
                 by_node[node][file.copies[node]] = name
 

@@ -26,6 +26,11 @@ def unreadable(state: State, files: Collection[str], live: Collection[str]) -> l
     return [name for name in files if not state.files[name].is_intact_on(nodes)]
 
 
+def any_lost(state: State, ledger: Ledger, members: Collection[str]) -> bool:
+    """Whether a full load of some day would make up for a lost file."""
+    return bool(unreadable(state, [*ledger.segments, *ledger.awaited_files()], members))
+
+
 def lost_for_full_load(
     state: State, ledger: Ledger, day: date | None, members: Collection[str]
 ) -> bool:
