@@ -355,7 +355,7 @@ class Footprint(Struct, frozen=True, kw_only=True):
     def doubt(self) -> str | None:
         """What may go wrong, though the job is not refused."""
         if self.disk_bytes > self.free_disk_bytes:
-            return "the job may fill a disk, and would then wait for room"
+            return "the job may fill a disk, and would then wait for room or be refused"
         if self.least_memory_bytes > self.budget_bytes:
             return f"a node will pass its `memory_bytes` of {describe_bytes(self.budget_bytes)}"
         if self.memory_bytes > self.budget_bytes:
