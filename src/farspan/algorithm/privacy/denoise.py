@@ -115,6 +115,14 @@ def ritz(
     of the `noise`: in a whole block, on a block's diagonal, or in one entry. Passes may have shown
     the first columns already, as `pulls`, over their values. Only news beyond that is then shrunk.
     """
+    values, mix = np.linalg.eigh(_shrunk_news(matrix, noise, values, sizes, pulls))
+    return values[::-1], mix[:, ::-1]
+
+
+def _shrunk_news(
+    matrix: Array, noise: Array, values: Array, sizes: Array, pulls: Array | None
+) -> Array:
+    """At a large k, the matrices that are alive here set a node's peak of memory."""
     (most, outstanding), known = _IN_GRAM, len(values)
     block = np.repeat(np.arange(len(sizes)), sizes)
     factor = np.median(matrix.diagonal()[:known] / values)
@@ -123,12 +131,14 @@ def ritz(
     place = np.arange(len(block)) - np.searchsorted(block, block)
     pairs = np.maximum.outer(block, block) * len(sizes) + np.minimum.outer(block, block)
     groups, news = 2 * pairs + (place == place[:, None]), matrix - np.diag(before)
+    del pairs
     if pulls is not None:
         across = np.pad(pulls, ((0, 0), (0, len(pulls) - pulls.shape[1]))) * before
         news -= across + across.T
+        del across
     squares, flat = np.square(news / noise), groups.ravel()
     counts = np.bincount(flat).clip(1)
     means = np.bincount(flat, squares.clip(0, most).ravel()) / counts - 2 / np.sqrt(counts)
-    unsure = np.minimum(1 / means.clip(1)[groups], outstanding / squares.clip(outstanding))
-    values, mix = np.linalg.eigh(matrix - news * unsure)
-    return values[::-1], mix[:, ::-1]
+    np.divide(outstanding, squares.clip(outstanding, out=squares), out=squares)
+    news *= np.minimum((1 / means.clip(1))[groups], squares, out=squares)
+    return np.asarray(np.subtract(matrix, news, out=news))
