@@ -194,7 +194,7 @@ class Sites:
     def _wrong_rows(self, job: str, version: int) -> Iterator[str]:
         model = self._client(self.home).model("m", version)
         has = model.mean_[TASTES : len(ITEMS)] * model.n_samples_ > 0.5
-        given_up = [x for x in model.manifest.losses if x.settlement.rows == "lost"]
+        given_up = list(filter(_is_given_up, model.manifest.losses))
         self.versions_checked += 1
         if has.sum() != model.n_samples_ or has[next(self._numbers) :].any():
             yield f"{job} has rows that no loader sent"
@@ -292,6 +292,10 @@ class Sites:
 
 _MEANWHILE = ["commit", "extend", "roll_back", "declare_again"]
 STEPS = ["add_site", "declare_again", "extend", "restore", "restore_home", "roll_back"]
+
+
+def _is_given_up(loss: Loss) -> bool:
+    return loss.settlement.rows == "lost"
 
 
 def _declare(client: Client, items: list[str] = ITEMS) -> None:
