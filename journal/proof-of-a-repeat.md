@@ -44,6 +44,7 @@ Settled changes used to be told as whole notes. They are now three or four numbe
   Only the order beside a readmission matters, so each erasure is now kept between its readmissions, whose notes are of the loads' own past.
 - The repeat of a full load passed for a new export once its note was settled, and so covered what replaced machines had taken before it. A settled full load is now also known by its lines.
 - Of equal readmissions only the last was asked for, though a load between them depends on the first. Then one from before the backup stood in for that.
+- A lifted quarantine needed no repeat after a restore to before it, and was settled. The next restore took a backup in which it stood. The site now carries such notes on as its own.
 - Stamps do not order two pasts. After a leap both count up from the same time in small steps, and can meet. So a change is known by its stamp together with its id and lines.
 
 It also found two older bugs. The lists of erasures from witnesses and backups were merged by their stamps, so after a wrong clock a readmission could follow an erasure that it had preceded. A note now keeps the place that the longest list gives it.

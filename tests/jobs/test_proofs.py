@@ -299,6 +299,25 @@ async def test_a_change_that_was_given_up_counts_again_once_the_site_has_had_it_
     await refused(stage, "load monday")
 
 
+@on_stage()
+async def test_what_needed_no_repeat_after_one_restore_may_need_one_after_the_next(stage, store):  # noqa: F811
+    rows, ingest = stage.rows["b"], Blocking(Client(stage.cluster["b"].connect())).ingest
+    empty = pa.table({"user": pa.array([], pa.string()), "item": pa.array([], pa.int64())})
+    older = (await backups(stage, "b").back_up(store)).backup
+    await rows.quarantine("d", "first")
+    await load(stage, "monday", "wrong")
+    await backups(stage, "b").back_up(store)
+    await rows.quarantine("d", "first", lift=True)
+    await ingest("d", empty, load_id="monday", correct=True, allow_drop=True)
+    await wipe(stage, "b")
+    await backups(stage, "b").restore(store, backup=older.name)
+    await resume(stage)
+    await noted(stage, change_memory.CARRIED, 2)
+    await wipe(stage, "b")
+    await backups(stage, "b").restore(store)
+    await refused(stage, "load monday", "the lifting of a quarantine")
+
+
 async def lose_again(stage):
     await stage.lose("b")
     await eventually(lambda: stage.table("b").history.open_loss() and not stage.table("b").unasked)

@@ -35,7 +35,7 @@ def keep_owed(restored: States, empty: States) -> None:
     """The site that has told the empty one of some lost changes may be gone by now."""
     heard = [each for each in empty["jobs"].recovery.lost_changes if each.dataset]
     lost = changes.not_held(restored["rows"].ledgers.values(), heard, FOREVER_US)
-    restored["jobs"].recovery.owe_changes(lost)
+    restored["jobs"].recovery.owe_changes(restored["jobs"].recovery.news_among(lost))
 
 
 def owe(restored: States, later: States, backup: str) -> None:

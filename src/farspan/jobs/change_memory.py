@@ -25,7 +25,7 @@ from farspan.jobs.telling import Teller
 from farspan.rows.state import FOREVER_US, Ledger
 from farspan.transport.api import Method
 
-LOADS, BATCHES, SETTLED, DROPPED = "loads", "batches", "settled", "dropped"
+LOADS, BATCHES, SETTLED, DROPPED, CARRIED = "loads", "batches", "settled", "dropped", "carried"
 PASSED = "passed"  # the `STRAYS` that the site has heard of
 TOPICS: dict[str, Kind] = {
     LOADS: "load",
@@ -33,6 +33,7 @@ TOPICS: dict[str, Kind] = {
     "quarantines": "quarantine",
     "readmissions": "readmission",
 }
+RECALLED = [*TOPICS, DROPPED, CARRIED, SETTLED, STRAYS, PASSED]
 IDS_A_NOTE = 22
 
 Stamps = dict[str, int]
@@ -52,6 +53,9 @@ class ChangeMemory:
             lambda _peer: dict(site.rows.store.state.deletions),
             lambda *_: self._sealed(changes.deletions_of(site.rows.store.state)),
         )
+        notes.topics[CARRIED] = Topic(
+            lambda _peer: site.state.recovery.carried, lambda _, own: self._sealed(own)
+        )
         site.leave_strays, site.pass_strays_on = self._leave_strays, self._try_to_pass_on
         site.serve(PASS_ON, self._take_strays)
         passing = Teller(site, "its replaced machines' changes", self._strays_of, self._pass_on)
@@ -65,7 +69,7 @@ class ChangeMemory:
 
     async def recall(self, peer: str) -> None:
         """Owe what a site remembers, and this one lacks. After a resumption that is a new loss."""
-        pages = await self._notes.recall(peer, [*TOPICS, DROPPED, SETTLED, STRAYS, PASSED])
+        pages = await self._notes.recall(peer, RECALLED)
         if any(pages.values()):
             settled, strays = pages.pop(SETTLED), pages.pop(STRAYS) + pages.pop(PASSED)
             await self._take(peer, list(chain(*pages.values())), strays, settled)

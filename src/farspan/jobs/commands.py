@@ -272,6 +272,7 @@ class Settle(Struct, tag=True):
     dormant: list[str] = []  # the deleted datasets whose erasures it still owes
     files: bool = False  # the notes under their datasets' names
     changes: int | None = None  # how many it owed then; None up to 0.11.0
+    carried: list[Change] = []  # see `Recovery`
 
 
 class Spare(Struct, tag=True):

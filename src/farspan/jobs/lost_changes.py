@@ -27,6 +27,7 @@ class Owed(NamedTuple):
     dues: dict[str, list[Due]]  # by dataset
     unplaced: list[Change]  # of no dataset that the site has, or knows to be deleted
     restamped: dict[str, dict[Note, Note]]  # by dataset, as `_restamped`
+    moot: list[Change]
 
 
 async def any_due(site: SiteServices, lost: list[Change]) -> bool:
@@ -52,7 +53,9 @@ async def _owed(site: SiteServices, notes: list[Change]) -> Owed:
         past = settled, list(restamped[name].values()), open_us, restored_us
         recovering = Recovering(site.back_since_us(), today, *past)
         dues[name] = await site.host.io(stand_ins.missing, ledgers[name], own, recovering)
-    return Owed({name: each for name, each in dues.items() if each}, unplaced, restamped)
+    moot = [due.change for each in dues.values() for due in each if due.moot]
+    dues = {name: [due for due in each if not due.moot] for name, each in dues.items()}
+    return Owed({name: each for name, each in dues.items() if each}, unplaced, restamped, moot)
 
 
 def _restamped(
@@ -132,6 +135,7 @@ class Listing(NamedTuple):
 
     erasures: list[Finding]
     changes: list[str]
+    carried: list[Change]  # see `Recovery.carried`
 
 
 async def listing(site: SiteServices, with_rows: bool, with_erasures: bool) -> Listing:
@@ -170,7 +174,15 @@ async def listing(site: SiteServices, with_rows: bool, with_erasures: bool) -> L
                 + "; send them again in that order, under their old ids, and loads with --replay"
             )
     causes += _unplaced_words(site, owed.unplaced) if with_rows else ()
-    return Listing(list(lost_erasures.missing(site, details if with_erasures else None)), causes)
+    findings = list(lost_erasures.missing(site, details if with_erasures else None))
+    return Listing(findings, causes, [_carried(site, each) for each in owed.moot])
+
+
+def _carried(site: SiteServices, moot: Change) -> Change:
+    """A quarantine's note says how things are now. A correction must precede all repeats."""
+    now_us = site.host.log.applied_time_us
+    time_us = now_us if moot.kind == "quarantine" else min(now_us, site.back_since_us())
+    return replace(moot, time_us=time_us, after_us=0, tally=0, loss_us=0, sealed_id=0, arrived_us=0)
 
 
 def _time_us(step: Note | Due) -> int:

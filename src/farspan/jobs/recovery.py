@@ -52,6 +52,8 @@ class Recovery(Struct):
     lost_changes: list[Change] = []  # that other sites or later backups know of
     settled_ids: list[int] = []  # of the changes that earlier losses repeated or gave up
     settled_changes: list[Change] = []  # the same, of release 0.11.0
+    # Lost changes that needed no repeat, as notes of this past. An older backup may need one.
+    carried: list[Change] = []
     later_datasets: list[Dataset] = []  # that later backups have, and the restored one lacks
 
     def owe_changes(self, lost: Iterable[Change], settled: Iterable[Change] = ()) -> None:
@@ -65,10 +67,16 @@ class Recovery(Struct):
         """One that drops out is only asked for again, should a site still have its note."""
         self.settled_ids = list(dict.fromkeys([*self.settled_ids, *ids]))[-KEPT_IDS:]
 
+    def carry(self, notes: list[Change]) -> None:
+        every = list(dict.fromkeys([*self.carried, *notes]))
+        self.settle_ids(each.identity for each in every[:-NOTED])
+        self.carried = every[-NOTED:]
+
     def news_among(self, notes: Iterable[Change]) -> list[Change]:
         """Those that it does not owe yet. A note that opens now is news, if it did not before."""
         owed = {(each.identity, each.sealed_id) for each in self.lost_changes}
-        return [each for each in notes if (each.identity, each.sealed_id) not in owed]
+        own = {each.identity for each in self.carried}
+        return [e for e in notes if not (e.identity in own or (e.identity, e.sealed_id) in owed)]
 
     def _settle_changes(self, settled: Iterable[Change]) -> None:
         self.settled_changes = list(dict.fromkeys([*self.settled_changes, *settled]))[-4 * NOTED :]

@@ -172,7 +172,7 @@ class SiteRoutes:
             raise NotReady(site.unproven)
         askings, owed = site.state.askings, len(site.state.recovery.lost_changes)
         reloaded, erased, lacks = resume.rows == "reloaded", not resume.accept_lost_erasures, []
-        missing, causes = await lost_changes.listing(site, reloaded, erased)
+        missing, causes, carried = await lost_changes.listing(site, reloaded, erased)
         if missing and erased:
             lacks.append(f"{'; '.join(each.cause for each in missing)}. {missing[0].advice}")
         if reloaded and (causes := [*dropped.not_back(site), *causes]):
@@ -193,7 +193,7 @@ class SiteRoutes:
         await self._note_unwitnessed_exposure()
         dormant = lost_erasures.dormant(site)
         settle = Settle(settlement, last_changes_us, askings=askings, dormant=dormant, files=True)
-        await site.propose(replace(settle, changes=owed))
+        await site.propose(replace(settle, changes=owed, carried=carried))
 
     async def _note_unwitnessed_exposure(self) -> None:
         """If every site has lost its past, the totals must say that they may lack some jobs."""

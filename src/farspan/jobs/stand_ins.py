@@ -40,6 +40,7 @@ class Due(NamedTuple):
     tried: Change | None = None  # its own change that would be the repeat, but had another effect
     counts: bool = False  # that is an addition whose rows are still there
     unnoted: bool = False  # it stands for all of its kind before it, whose notes no site has kept
+    moot: bool = False  # it would change nothing here, but might after another restore
 
 
 def missing(ledger: Ledger, lost: Iterable[Change], site: Recovering) -> list[Due]:
@@ -143,8 +144,8 @@ class _Judge:
         for each, erased in zip(lost, barred(marks, self._ledger.bars, date.max), strict=True):
             own = self._named[_id(each)]
             done = any(one.lines == each.lines and self._is_new(one, each) for one in own)
-            if not (erased or done or each.lines == (own[-1].lines if own else LIFTED)):
-                yield Due(each)
+            if not (erased or done):
+                yield Due(each, moot=each.lines == (own[-1].lines if own else LIFTED))
 
     def readmissions(self) -> Iterator[Due]:
         """Of equal ones only the last is needed, unless rows were saved between them."""
@@ -190,7 +191,9 @@ class _Judge:
                 repeat = None
             if repeat:
                 self._used |= {repeat.identity} if repeat.op == "add" else set()
-            elif not self._is_moot(each):
+            elif self._is_moot(each):
+                yield Due(each, moot=True)
+            else:
                 tried = next(reversed(self._named[_id(each)]), None)
                 tried = tried if tried and self._is_new(tried, each) else None
                 counts = bool(tried and tried.op == "add" and tried.time_us >= kept_us)

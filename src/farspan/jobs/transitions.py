@@ -170,6 +170,7 @@ def apply(state: Jobs, command: Command, entry: Entry) -> None:
             if askings not in (None, state.askings) or (command.changes is not None and has_more):
                 raise NotReady("this site has just learnt more of its past; try again")
             state.recovery.settle(dormant, files, ids=command.changes is not None)
+            state.recovery.carry(command.carried)
             if unwitnessed and not (once and _is_recorded(state, unwitnessed, last_changes_us)):
                 state.history.losses += (replace(unwitnessed, found_us=entry.time_us),)
             state.history.settle(replace(settlement, time_us=entry.time_us), last_changes_us)
