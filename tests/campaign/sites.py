@@ -27,6 +27,7 @@ from farspan.jobs.api import JobRequest, Resume, SiteChange
 from farspan.rows.batch import Batch
 from farspan.sim.federation import Federation
 from farspan.specs import ModelSpec, SolverSettings
+from farspan.versions.api import Loss
 from tests.campaign.patience import insist
 from tests.support.machine import MACHINE
 from tests.support.waiting import outcome
