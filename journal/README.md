@@ -407,6 +407,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [A restored site kept trying a job that it no longer had](bug-work-for-a-forgotten-job.md)
 - [A site that was left out kept a version without its account](bug-copied-version-lacked-its-account.md)
 - [`site consent` succeeded beside a `secure` site](bug-consent-beside-a-secure-site.md)
+- [Four faults in the first form of the waiting nightly line](bug-first-form-of-the-nightly-line.md)
 - [A version had an item without one site's entries, or without its name](bug-items-added-during-a-job.md)
 - [Jobs that never ended, or ended otherwise at one site](bug-jobs-that-never-ended.md)
 - [A night exited 0, and a later job then brought older rows back](bug-later-job-with-older-rows.md)

@@ -153,10 +153,58 @@ async def test_a_longer_deadline_outlasts_another_scheduler_s_job(stage, min_sit
     await stage.jobs["a"].wait_declared("m")
     await seal(stage, "ab")
     await stage.submit("m-mon", wait_for_seal="mon", deadline_s=3)
-    patient = night(stage, "b")
-    await eventually(lambda: stage.table("b").find("m-mon.2") or patient.done())
+    patient = night(stage, "b", notes=(notes := []))
+    await eventually(lambda: "waiting for site c" in "".join(notes) or patient.done())
     await seal(stage, "c")
     assert (await patient).job == "m-mon.2"
+
+
+@on_stage()
+async def test_a_job_that_a_late_site_has_cost_its_time_is_followed_by_another(stage):
+    await seal(stage, "ab")
+    reached, go = stage.script.gate("b", "end")
+    first = night(stage, "a", 12)
+    await eventually(lambda: stage.table("a").find("m-mon"))
+    while not (await stage.jobs["a"].status("m-mon", 1)).holdups:
+        pass
+    await stage.jobs["a"].status("m-mon", 1)
+    await seal(stage, "c")
+    await reached.wait()
+    await eventually(lambda: stage.table("a").find("m-mon.2") or first.done())
+    go.set()
+    assert (await first).job == "m-mon.2"
+
+
+@on_stage()
+async def test_a_late_site_waits_for_another_that_is_down_just_then(stage):
+    await allow_absence(stage, "c")
+    await seal(stage, "ab")
+    await night(stage, "a", 1)
+    await eventually(lambda: stage.table("c").find("m-mon-partial"))
+    await stage.stop("b")
+    await seal(stage, "c")
+    late = night(stage, "c")
+    await eventually(lambda: stage.table("c").undecided() or late.done())
+    await stage.start("b")
+    assert (await late).request.without == ()
+
+
+@on_stage()
+async def test_only_a_new_load_of_the_night_outdates_a_waiting_job_for_other_sites(stage):
+    async def job_for(site):
+        return (await stage.jobs[site].night(Night(JobRequest(model="m", wait_for_seal="mon")))).job
+
+    await seal(stage, "ab")
+    assert await job_for("a") == "m-mon"
+    await eventually(lambda: all(stage.services(s).rows.store.state.pins for s in "ab"))
+    await stage.put("a", "routine")
+    assert await job_for("b") == "m-mon"
+    await stage.put("b", "correction")
+    await seal(stage, "b")
+    assert await job_for("c") == "m-mon.2"
+    await stage.put("a", "another")
+    await eventually(lambda: "m-mon.2" in stage.services("a").rows.store.state.pins)
+    assert await job_for("a") == "m-mon.3"
 
 
 def test_every_model_and_night_has_names_of_its_own_for_its_jobs():

@@ -329,3 +329,13 @@ async def test_a_site_gets_new_items_while_a_job_runs_without_it(stage):
     await reached.wait()
     await stage.rows["a"].create_dataset("d", columns=20)
     await eventually(lambda: stage.services("c").rows.dataset("d").columns == 20)
+
+
+@on_stage()
+async def test_a_new_home_deletes_a_model_while_the_old_one_is_away(stage):
+    await consent(stage, "a")
+    await stage.stop("a")
+    await run_without(stage, "a", "moved")
+    assert await stage.jobs["b"].delete_model("m") == []
+    await stage.start("a")
+    await eventually(lambda: not any(stage.table(site).models for site in SITES))

@@ -2,12 +2,16 @@
 
 import asyncio
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from farspan.versions import gate
 from tests.jobs.stage import on_stage
 from tests.jobs.test_absence import consent, latest_at, parted, run_without
 from tests.jobs.test_nights import allow_absence
 from tests.support.site import eventually
+from tests.versions.test_latest import version
 
 
 def known(reason):
@@ -44,3 +48,13 @@ async def test_a_job_ends_at_its_deadline_although_its_home_has_gone(stage):
     await stage.stop("a")
     await asyncio.sleep(10)
     assert (await stage.jobs["b"].status("j")).ended
+
+
+@known("manifests of 0.11.0 have no `absent_rows`")
+def test_a_site_that_was_absent_before_the_upgrade_is_held_to_a_limit():
+    def counted(number, absent, **site_rows):
+        manifest = version(number, number - 1, max_row_change=0.05)
+        fields = {"site_rows": site_rows, "overlap": np.eye(2, dtype="<f4").tobytes()}
+        return replace(manifest, absent_sites=absent, solution=replace(manifest.solution, **fields))
+
+    assert gate.past_limits(gate.measured(counted(3, [], a=100, c=10), counted(2, ["c"], a=100)))

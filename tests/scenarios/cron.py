@@ -13,6 +13,13 @@ from tests.scenarios.commands import TIMEOUT_S
 
 MANUAL = Path(__file__).parents[2] / "docs" / "deployment.md"
 ITEMS, USERS = 300, 150
+QUICK_LOOKS = f"""#!{sys.executable}
+import runpy
+from farspan.cli import nightly
+nightly.LOOK_S = 0.5
+if __name__ == "__main__":
+    runpy.run_module("farspan.cli", run_name="__main__")
+"""
 SCHEDULE, LINE = re.search(
     r"^((?:[\d*]+ ){5})(.*farspan nightly .*)$", MANUAL.read_text().replace(r"\%", "%"), re.M
 ).groups()
@@ -36,6 +43,8 @@ class Cron:
         self.rows = {site: {} for site in federation.sites}  # by night
         (folder / "bin").mkdir()
         write_date(folder / "bin")
+        (command := folder / "bin" / "farspan").write_text(QUICK_LOOKS)
+        command.chmod(0o755)
         for site in federation.sites:
             (folder / site).mkdir()
             authority = federation.layout.authority(site)
@@ -53,7 +62,7 @@ class Cron:
     def start(self, site, night, options="", model="tastes"):
         """At 02:00 UTC on the next day. Of an option that is given twice, the last counts."""
         line = LINE.replace("/data/clicks", str(self.folder / site)).replace(" tastes", f" {model}")
-        folders = self.folder / "bin", Path(sys.executable).parent, os.environ["PATH"]
+        folders = self.folder / "bin", os.environ["PATH"]
         environment = os.environ | {
             "PATH": ":".join(map(str, folders)),
             "FARSPAN_PROFILE": str(self.folder / f"{site}.toml"),

@@ -139,36 +139,42 @@ class _NoFiles(NotReady):
 
 
 def _once_exported(loading: Callable[[], T], folder: str, night: str, wait_s: float | None) -> T:
-    """Files that come while it waits are loaded only once they have stopped changing."""
+    """Given time to wait, it loads only files that are at rest, both before the load and after."""
     from farspan.inputs.nights import listing
 
-    due_s = None if wait_s is None else time.monotonic() + wait_s
+    if wait_s is None:
+        late = persist(partial(_unless_late, loading), note)
+        if isinstance(late, FarspanError):
+            raise late
+        return late
+    due_s, tried = time.monotonic() + wait_s, None
 
-    def attempt() -> T | FarspanError:
-        try:
-            return loading()
-        except (_NoFiles, Unfinished) as error:
-            return error
-
-    def look() -> object:
+    def look() -> dict[str, object]:
         return persist(partial(listing, folder, night), note, due_s)
 
-    tried: object = None  # the files that were last found wanting
-    while isinstance(result := persist(attempt, note, due_s), FarspanError):
-        if wait_s is None or due_s is None or time.monotonic() >= due_s:
-            raise result
-        if tried is None:
-            note(f"{result}; waiting for that until the deadline")
-        seen = look()
-        while (left_s := due_s - time.monotonic()) > 0:
-            time.sleep(min(left_s, LOOK_S, wait_s / FEWEST_LOOKS))
-            before, seen = seen, look()
-            if before == seen != tried:
-                break
-        else:
-            raise result
-        tried = seen
-    return result
+    error: FarspanError | None = None
+    before, seen = dict[str, object](), look()
+    while True:
+        if before == seen != tried:
+            result = persist(partial(_unless_late, loading), note, due_s)
+            if isinstance(result, FarspanError):
+                note(f"{result}; waiting for that until the deadline")
+                error = result
+            elif look() == seen:
+                return result
+            tried = seen
+        if time.monotonic() >= due_s and (tried is not None or before):
+            changing = Unfinished(f"the files of the night {night} are still changing")
+            raise error if error and tried == seen else changing
+        time.sleep(min(LOOK_S, wait_s / FEWEST_LOOKS))
+        before, seen = seen, look()
+
+
+def _unless_late(loading: Callable[[], T]) -> T | FarspanError:
+    try:
+        return loading()
+    except (_NoFiles, Unfinished) as error:
+        return error
 
 
 def _load_night(

@@ -3,7 +3,6 @@
 import math
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from itertools import chain, repeat
 from typing import TypeVar
 
@@ -47,7 +46,8 @@ class NightRun:
         self._jobs, self._request, self._note, self._on_status = jobs, request, note, on_status
         self._due_s = time.monotonic() + request.deadline_s
         self._may_omit = False  # late sites
-        self._overrun: JobRequest | None = None  # of a job whose deadline has passed, so it goes on
+        self._goes_on = False  # without them, since the deadline of the night's job has passed
+        self._was_held_up = False  # the job that it last waited for
 
     def run(self) -> JobStatus:
         """The status of the night's version. Raises why there is none."""
@@ -87,7 +87,7 @@ class NightRun:
 
     def _job(self, awaited: str | None) -> JobStatus:
         def ask() -> tuple[JobStatus, list[str]]:
-            is_late = self._is_overdue() or bool(self._overrun)
+            is_late = self._is_overdue() or self._goes_on
             found = self._jobs.night(Night(self._request, is_late, awaited))
             return self._jobs.status(found.job), found.silent
 
@@ -108,9 +108,16 @@ class NightRun:
         if self._may_omit and not (status.request.without or self._is_overdue()):
             over_s = min(over_s, self._due_s)
 
+        self._was_held_up = False
+
+        def watch(now: JobStatus) -> None:
+            self._was_held_up |= bool(now.holdups)
+            if self._on_status:
+                self._on_status(now)
+
         def wait() -> JobStatus:
             timeout_s = max(0.0, over_s - time.monotonic()) + REFUSAL_S if self._may_omit else None
-            return self._jobs.wait(status.job, timeout_s, self._on_status)
+            return self._jobs.wait(status.job, timeout_s, watch)
 
         return persist(wait, self._note, over_s)
 
@@ -119,12 +126,12 @@ class NightRun:
         if DEADLINE_PASSED in reason and job:
             goes_on = self._goes_on_after_deadline(job.request)
         elif UNSETTLED in reason:  # that refuses a job at once, and may be settled in time
-            goes_on = self._may_omit and bool(job or not self._is_overdue())
-            with suppress(NotReady, Unavailable):
-                if goes_on:
-                    persist(self._check_all_ready, self._note, self._due_s)
-        elif self._overrun and not job:  # the night cannot go on without them yet
-            goes_on, self._overrun = self._outlasts(self._overrun), None
+            if goes_on := self._may_omit and bool(job or not self._is_overdue()):
+                self._await_all_sites()
+        elif self._goes_on and not job:  # it cannot, but its own deadline may be yet to come
+            if goes_on := not self._is_overdue():
+                self._await_all_sites()
+            self._goes_on = False
         else:  # the next answer has the version that has made this job needless
             goes_on = NEW_JOB in reason or bool(job and HAS_THE_NIGHT in reason)
         if goes_on:
@@ -132,15 +139,21 @@ class NightRun:
         return goes_on
 
     def _goes_on_after_deadline(self, refused: JobRequest) -> bool:
+        """A job that had all its sites from the start, and was merely too slow, is not repeated."""
         if self._may_omit:
             absent = tuple(persist(lambda: self._jobs.absentees(self._request), self._note))
             if absent != refused.without:
-                self._overrun = refused
+                self._goes_on = True
                 return True
-        return self._outlasts(refused)
+        return (self._was_held_up or not self._is_overdue()) and self._await_all_sites()
 
-    def _outlasts(self, refused: JobRequest) -> bool:
-        return refused.deadline_s < self._request.deadline_s and not self._is_overdue()
+    def _await_all_sites(self) -> bool:
+        """Whether they are all ready by the deadline."""
+        try:
+            persist(self._check_all_ready, self._note, self._due_s)
+        except (NotReady, Unavailable):
+            return False
+        return True
 
     def _check_all_ready(self) -> None:
         if absent := self._jobs.absentees(self._request):

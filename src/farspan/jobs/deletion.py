@@ -118,7 +118,11 @@ async def _is_shared(site: SiteServices, kind: str, name: str, own_id: str) -> b
         return False
 
     def silent() -> list[str]:
-        return [peer for peer in site.peers if peer not in site.deliveries(kind, name)]
+        """A model's deletion goes by its id, so one other site that has it settles the matter."""
+        answers = site.deliveries(kind, name)
+        taken = any(peer in answers and not answers[peer].conflict for peer in site.peers)
+        is_settled = kind == "model" and own_id and taken
+        return [] if is_settled else [peer for peer in site.peers if peer not in answers]
 
     await wait_at_most(site.host.log.until(lambda: not silent()), ANSWER_WAIT_S)
     if silent():

@@ -15,8 +15,9 @@ from farspan.jobs.api import NIGHT_S, JobRequest, Night, NightJob
 from farspan.jobs.protocol import Submission
 from farspan.jobs.reach import unless_down
 from farspan.jobs.renewal import Renewal, first_free
-from farspan.jobs.site import SiteServices
+from farspan.jobs.site import CALL_TIMEOUT_S, SiteServices
 from farspan.jobs.state import Job
+from farspan.specs import Name
 from farspan.transport.api import Method
 
 LEAST_S = 3600.0  # for a job that follows a deadline, however short the wait for late sites was
@@ -29,6 +30,8 @@ class Asked(Struct, frozen=True):
 
 
 NIGHT: Method[Asked, NightJob] = Method("jobs.night", Asked, NightJob)
+RESEALED: Method[str, bool] = Method("jobs.resealed", Name, bool)
+"""Whether a site may have loaded a job's night again since its cut."""
 
 
 def name_of(request: JobRequest) -> str:
@@ -49,6 +52,7 @@ class Nights:
         self._deciding: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)  # by model
         site.host.rpc.serve(NIGHT, self._ask)
         site.serve(NIGHT, self._decide)
+        site.serve(RESEALED, self._resealed)
 
     async def _ask(self, asked: Asked) -> NightJob:
         site, night, request = self._site, asked.night, asked.night.request
@@ -57,7 +61,7 @@ class Nights:
         await site.host.log.sync()
         await self._admission.check_takes_jobs()
         lacking = replace(request, without=await self._absentees(night))
-        if found := await self._standing(replace(night, request=lacking)):
+        if found := await self._standing(replace(night, request=lacking), site.name):
             return found
         if night.overdue and lacking.without:
             self._check_enough(lacking)
@@ -102,7 +106,7 @@ class Nights:
         await site.settle()
         await absence.check_decides(site, request, peer)
         async with self._deciding[request.model]:
-            if found := await self._standing(asked.night):
+            if found := await self._standing(asked.night, peer):
                 return found
             name = first_free(site.state, name_of(request))
             await self._admission.accept(Submission(name, request, asked.submitter))
@@ -114,7 +118,7 @@ class Nights:
         jobs = night_rules.jobs_of(state, state.model(request.model), request.wait_for_seal)
         return [job for job in jobs if job.committed or not (job.outcome or job.deposed)]
 
-    async def _standing(self, night: Night) -> NightJob | None:
+    async def _standing(self, night: Night, asker: str) -> NightJob | None:
         """The job that makes another one needless."""
         site, request = self._site, night.request
         site.state.check_caught_up(request.without)
@@ -124,7 +128,7 @@ class Nights:
             if job.definition.job == night.awaited:
                 return NightJob(job.definition.job)
             sites = self._renewal.fresh_sites(job)
-            changed = await together(self._changed_at(each, job, request) for each in sites)
+            changed = await together(self._changed_at(s, job, request, asker) for s in sites)
             if not any(changed):
                 silent = [each for each, word in zip(sites, changed, strict=True) if word is None]
                 return NightJob(job.definition.job, silent)
@@ -132,16 +136,32 @@ class Nights:
                 break
         return None
 
-    async def _changed_at(self, where: str, job: Job, request: JobRequest) -> bool | None:
-        """None if the site cannot say. A new job could not have its rows either."""
+    async def _changed_at(
+        self, where: str, job: Job, request: JobRequest, asker: str
+    ) -> bool | None:
+        """None if the site cannot say. A new job could not have its rows either.
+
+        Sites go on loading and erasing while a job waits for the last one. So of the sites other
+        than the asker's, only one that has loaded the night again outdates an unfinished job.
+        """
         if where in request.without:
             return None
         try:
-            return await self._renewal.changed_at(where, job)
+            changed = await self._renewal.changed_at(where, job)
+            if changed and not (job.outcome or where == asker):
+                name = job.definition.job
+                return await self._site.border.call(where, RESEALED, name, timeout_s=CALL_TIMEOUT_S)
+            return changed
         except Unavailable:
             if where not in self._site.unreachable():
                 raise
             return None
+
+    async def _resealed(self, _peer: str, name: str) -> bool:
+        site = self._site
+        job, cut = site.state.job(name), site.rows.store.state.pins.get(name)
+        seal = site.rows.sealed(job.definition.dataset, job.definition.request.wait_for_seal or "")
+        return bool(job.outcome or (cut and not (seal and seal.time_us <= cut.cutoff_us)))
 
 
 def _serves(job: Job, request: JobRequest) -> bool:
@@ -151,5 +171,5 @@ def _serves(job: Job, request: JobRequest) -> bool:
     if replace(request, **limits) != own:
         return False
     if job.committed:
-        return not set(request.without) < set(own.without)
+        return set(own.without) <= set(request.without)
     return own.without == request.without
