@@ -16,6 +16,8 @@ from farspan.jobs.change_memory import BATCHES, LOADS
 from farspan.rows.api import Dataset, Quarantine
 from farspan.rows.state import Ledger
 from farspan.steady import Span
+from tests.backup.conftest import store  # noqa: F401
+from tests.backup.staged import backups, wipe
 from tests.jobs.stage import Blocking, on_stage
 from tests.jobs.test_lost_erasures import lose, resume
 from tests.jobs.test_lost_loads import kept, load, noted, patient, refused  # noqa: F401
@@ -120,6 +122,21 @@ async def test_a_second_loss_during_the_repeats_asks_for_each_change_once_and_in
 
 
 @on_stage()
+async def test_a_lost_repeat_is_not_asked_for_if_the_next_restore_has_its_original(stage, store):  # noqa: F811
+    older = (await backups(stage, "b").back_up(store)).backup
+    await load(stage, "monday", "u")
+    await backups(stage, "b").back_up(store)
+    await load(stage, "tuesday", "u", "v")
+    await wipe(stage, "b")
+    await backups(stage, "b").restore(store, backup=older.name)
+    await refused(stage, "load monday", "load tuesday")
+    await load(stage, "monday", "u", replay=True)
+    await wipe(stage, "b")
+    await backups(stage, "b").restore(store)
+    await refused(stage, "load tuesday")
+
+
+@on_stage()
 async def test_a_readmission_is_listed_with_purged_and_does_not_count_without(stage):
     rows = stage.rows["b"]
     await rows.erase("d", ["ann"])
@@ -136,6 +153,20 @@ async def test_a_readmission_is_listed_with_purged_and_does_not_count_without(st
     await load(stage, "anew", "ann", "bo", as_of=TODAY, replay=True)
     await resume(stage)
     assert await rows_at_b(stage) == 3
+
+
+@on_stage()
+async def test_a_readmission_is_asked_for_though_equal_ones_precede_and_follow_its_load(stage):
+    rows, yesterday = stage.rows["b"], TODAY - timedelta(1)
+    await rows.erase("d", ["ann"])
+    for name, day in ("first", TODAY), ("earlier", yesterday):
+        await rows.readmit("d", ["ann"], day, name, purged=True)
+    await stage.back_up("b")
+    await rows.readmit("d", ["ann"], TODAY, "second", purged=True)
+    await load(stage, "all", "ann", "bo", as_of=yesterday)
+    await rows.readmit("d", ["ann"], TODAY, "third", purged=True)
+    await lose(stage)
+    assert "dataset d: readmission second from" in await listed(stage)
 
 
 @on_stage()
