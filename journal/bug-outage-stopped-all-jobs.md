@@ -14,4 +14,7 @@ Each such job also took a number, and so ended one of the 64 runs in which a man
 ancestors. After 64 nights, a cut-off site's rollback no longer reached the others' versions. A run now
 goes on across numbers that no version can have.
 
+A returning site that repeated such a job's id then waited for ever for the home to send it. The home
+now answers a repeat with the closed job.
+
 **Test.** `tests/jobs/test_outages.py`.

@@ -15,8 +15,9 @@ runs. Each other site applies it until it promises, because a new home may lack 
 have. A version that is held back or rolled back when the job is accepted does not count.
 
 The versions of later nights count too. Otherwise the correction of an old night, which a healthy site
-never sealed, would take that site out of the present version. Labels need not be dates, so nights are
-ordered by the numbers of their first jobs.
+never sealed, would take that site out of the present version. Nights were first ordered only by the
+numbers of their first jobs, since labels need not be dates. An independent test then backfilled a night
+that had never had a job. Dates of one form now go by their own order.
 
 A scheduler only asks which job is the night's, and says whether its own deadline has passed
 (`jobs/nights.py`). Its own site answers if a job stands, so a rerun needs no home. Otherwise the home

@@ -49,8 +49,8 @@ MISTAKES = {
     "publishes-before-the-commit": Mistake(
         "whole",
         "jobs/participant.py",
-        "await site.versions.hold(manifest, blocks)\n",
-        "await site.versions.hold(manifest, blocks)\n"
+        "blocks, site.state.void_numbers(definition.model))\n",
+        "blocks, site.state.void_numbers(definition.model))\n"
         "        await site.versions.publish(order.model.name, definition.version)\n",
     ),
     "shards-follow-the-stored-size": Mistake(

@@ -6,10 +6,12 @@ import pytest
 
 from farspan.client import nights
 from farspan.client.jobs import JobsClient
+from farspan.client.loading import ingest
 from farspan.client.nights import NightRun
 from farspan.errors import Refused
 from farspan.jobs.api import JobRequest, Night
 from farspan.jobs.nights import LONGEST_NAME, name_of
+from tests.inputs.site import table
 from tests.jobs.stage import SITES, on_stage
 from tests.jobs.test_absence import consent, latest_at, run_without
 from tests.support.site import eventually
@@ -81,6 +83,18 @@ async def test_an_old_night_takes_no_site_out_of_a_later_one(stage):
     with pytest.raises(Refused, match="already has the night tue with the rows of site c"):
         await night(stage, "a", 1)
     assert (await latest_at(stage, "b")).job == "tue"
+
+
+@on_stage()
+async def test_a_backfilled_date_takes_no_site_out_of_the_newest_version(stage):
+    await allow_absence(stage, "c")
+    for label in "2099-01-01", "2027-01-05":
+        for site in SITES:
+            await stage.rows[site].seal("d", label)
+        await stage.commit(label, wait_for_seal=label)
+    with pytest.raises(Refused, match="already has the night 2027-01-05"):
+        await stage.submit(without=("c",), wait_for_seal="2027-01-04")
+    await stage.submit(without=("c",), wait_for_seal="2027-01-06")
 
 
 @on_stage()
@@ -199,11 +213,11 @@ async def test_only_a_new_load_of_the_night_outdates_a_waiting_job_for_other_sit
     await eventually(lambda: all(stage.services(s).rows.store.state.pins for s in "ab"))
     await stage.put("a", "routine")
     assert await job_for("b") == "m-mon"
-    await stage.put("b", "correction")
-    await seal(stage, "b")
+    with stage.cluster["b"].connect() as link:
+        await asyncio.to_thread(ingest, link, "d", table([("ann", 1, 1)]), load_id="x", seal="mon")
     assert await job_for("c") == "m-mon.2"
-    await stage.put("a", "another")
     await eventually(lambda: "m-mon.2" in stage.services("a").rows.store.state.pins)
+    await stage.put("a", "another")
     assert await job_for("a") == "m-mon.3"
 
 

@@ -48,6 +48,7 @@ async def test_an_outage_uses_up_no_room_for_jobs(stage, monkeypatch):
         await eventually(lambda: not (stage.table("a").open or stage.table("b").open))
     await stage.start("c")
     assert (await stage.commit("whole")).parent == 10
+    assert (await stage.submit("night0", "c", deadline_s=0.1)).state == "refused"
     assert stage.table("b").void_numbers(stage.table("b").model("m")) == {1, 3, 5, 7, 9}
 
 

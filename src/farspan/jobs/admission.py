@@ -8,8 +8,8 @@ from farspan.errors import BadInput, Conflict, NotFound, NotReady, Refused, Unav
 from farspan.failpoints import failpoint
 from farspan.jobs import absence, byte_cap, night_rules, votes
 from farspan.jobs.api import JobRequest, Prediction
-from farspan.jobs.commands import Accept, Decide, Withdraw
-from farspan.jobs.protocol import CANCEL, SUBMIT, Outcome, Submission
+from farspan.jobs.commands import Accept, Decide, Recollect, Withdraw
+from farspan.jobs.protocol import CANCEL, SUBMIT, Directive, Outcome, Submission
 from farspan.jobs.reach import unless_down
 from farspan.jobs.runner import JobRunner
 from farspan.jobs.site import CALL_TIMEOUT_S, SiteServices
@@ -53,7 +53,9 @@ class Admission:
             call = site.border.call(
                 home, SUBMIT, submission, job=submission.job, timeout_s=timeout_s
             )
-            await unless_down(site, home, call, f"the model's home, site {home}, is unreachable")
+            cause = f"the model's home, site {home}, is unreachable"
+            if closed := await unless_down(site, home, call, cause):
+                await site.propose(Recollect([closed]))
             if not await site.until(lambda: site.state.find(submission.job), JOIN_WAIT_S):
                 raise Unavailable(f"site {home} took job {submission.job}, but has not sent it yet")
 
@@ -82,10 +84,12 @@ class Admission:
                 "job is computed without its rows; put it back, or run `farspan site retire`"
             )
 
-    async def _accept_for(self, peer: str, submission: Submission) -> None:
+    async def _accept_for(self, peer: str, submission: Submission) -> Directive | None:
         self._runner.start_new_jobs()
         await absence.check_decides(self._site, submission.request, peer)
+        closed = self._site.state.closed.get(submission.job)
         await self.accept(submission)
+        return closed and closed.directive(peer)
 
     async def accept(self, submission: Submission) -> None:
         """At the site that decides. The home moves last, so that no refusal leaves it moved."""

@@ -254,7 +254,8 @@ REPORT: Method[Report, bool] = Method("jobs.report", Report, bool)
 """The answer is False if the home does not have the job open."""
 RECALL: Method[Directive, Directive] = Method("jobs.recall", Directive, Directive)
 """Shows the home a job that it does not have open, and gets the directive that ends it."""
-SUBMIT: Method[Submission, None] = Method("jobs.submit", Submission, None)
+SUBMIT: Method[Submission, Directive | None] = Method("jobs.submit", Submission, Directive | None)
+"""The answer has the job if the home has closed it, and so will not send it."""
 CANCEL: Method[tuple[str, str], None] = Method("jobs.cancel", tuple[Name, str], None)
 SURVEY: Method[Survey, Capacity] = Method("jobs.survey", Survey, Capacity)
 INSPECT: Method[str, Inspection] = Method("jobs.inspect", Name, Inspection)
