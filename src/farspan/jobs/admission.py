@@ -89,7 +89,7 @@ class Admission:
         await absence.check_decides(self._site, submission.request, peer)
         closed = self._site.state.closed.get(submission.job)
         await self.accept(submission)
-        return closed and closed.directive(peer)
+        return closed.directive(peer) if closed else None
 
     async def accept(self, submission: Submission) -> None:
         """At the site that decides. The home moves last, so that no refusal leaves it moved."""
