@@ -173,8 +173,12 @@ async def test_a_longer_deadline_outlasts_another_scheduler_s_job(stage, min_sit
     assert (await patient).job == "m-mon.2"
 
 
+@pytest.mark.parametrize(("min_sites", "next_deadline_s"), [(None, 12), (2, 3600)])
 @on_stage()
-async def test_a_job_that_a_late_site_has_cost_its_time_is_followed_by_another(stage):
+async def test_a_job_that_a_late_site_has_cost_its_time_is_followed_by_another(
+    stage, min_sites, next_deadline_s
+):
+    await stage.jobs["a"].set_limits("m", min_sites=min_sites)
     await seal(stage, "ab")
     reached, go = stage.script.gate("b", "end")
     first = night(stage, "a", 12)
@@ -186,7 +190,7 @@ async def test_a_job_that_a_late_site_has_cost_its_time_is_followed_by_another(s
     await reached.wait()
     await eventually(lambda: stage.table("a").find("m-mon.2") or first.done())
     go.set()
-    assert (await first).job == "m-mon.2"
+    assert ((await first).job, (await first).request.deadline_s) == ("m-mon.2", next_deadline_s)
 
 
 @on_stage()

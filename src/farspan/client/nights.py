@@ -46,7 +46,7 @@ class NightRun:
         self._jobs, self._request, self._note, self._on_status = jobs, request, note, on_status
         self._due_s = time.monotonic() + request.deadline_s
         self._may_omit = False  # late sites
-        self._goes_on = False  # without them, since the deadline of the night's job has passed
+        self._goes_on = False  # the deadline of the night's job has passed, and another follows
         self._was_held_up = False  # the job that it last waited for
 
     def run(self) -> JobStatus:
@@ -128,7 +128,9 @@ class NightRun:
         elif UNSETTLED in reason:  # that refuses a job at once, and may be settled in time
             if goes_on := self._may_omit and bool(job or not self._is_overdue()):
                 self._await_all_sites()
-        elif self._goes_on and not job:  # it cannot, but its own deadline may be yet to come
+        elif (
+            self._goes_on and self._may_omit and not job
+        ):  # it cannot, but its own deadline may be yet to come
             if goes_on := not self._is_overdue():
                 self._await_all_sites()
             self._goes_on = False
@@ -145,7 +147,8 @@ class NightRun:
             if absent != refused.without:
                 self._goes_on = True
                 return True
-        return (self._was_held_up or not self._is_overdue()) and self._await_all_sites()
+        self._goes_on = (self._was_held_up or not self._is_overdue()) and self._await_all_sites()
+        return self._goes_on
 
     def _await_all_sites(self) -> bool:
         """Whether they are all ready by the deadline."""

@@ -63,11 +63,9 @@ class Nights:
         lacking = replace(request, without=await self._absentees(night))
         if found := await self._standing(replace(night, request=lacking), site.name):
             return found
-        if night.overdue and lacking.without:
+        if night.overdue and site.state.model(request.model).spec.min_sites:
             self._check_enough(lacking)
-            request = lacking
-        if request.without or night.awaited:
-            request = replace(request, deadline_s=max(request.deadline_s, LEAST_S))
+            request = replace(lacking, deadline_s=max(request.deadline_s, LEAST_S))
         asked = replace(asked, night=replace(night, request=request))
         if (home := absence.home_of(site, request)) == site.name:
             return await self._decide(home, asked)
