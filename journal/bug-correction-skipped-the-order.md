@@ -6,8 +6,6 @@
 
 **Cause.** The site kept only the newest date. It could not tell which date held before the corrected load, so it compared the correction with none.
 
-**Fix.** The site keeps the dates as they were before the last dated load, which is the only one that can be corrected. A correction is compared with those, and puts them back. Working them out from the committed loads would have missed dated batches, whose dates a later export replaces.
+**Fix.** The site keeps the dates as they were before the last dated load, which is the only one that can be corrected. A correction is compared with those, and puts them back. Working them out from the committed loads would have missed dated batches, whose dates a later export replaces. It is done only for a load that 0.11.0 saved.
 
 **Test.** `tests/inputs/test_counted_once.py`.
-
-**Cost.** Turning a `replace` that 0.11.0 saved into an addition of the same date needs `--any-day`.

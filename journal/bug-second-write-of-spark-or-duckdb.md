@@ -6,7 +6,7 @@
 
 **Cause.** The check of two writes knew only pyarrow's file names.
 
-**Fix.** Spark also draws one id for each write, so it gets the same check. DuckDB draws one for each file, and the files of one write may share most pairs of a user and an item. So two such files are refused only if they have the same pairs, in any order. Comparing bytes would miss a run that wrote them in another order.
+**Fix.** Spark also draws one id for each write, so it gets that check, but each write must have most of the other: the first version refused a day's events beside three late ones. DuckDB draws one for each file, and the files of one write may share most pairs of a user and an item. So two such files are refused only if they have the same pairs, in any order. Comparing bytes would miss a run that wrote them in another order.
 
 **Test.** `tests/inputs/test_rewrites.py`.
 

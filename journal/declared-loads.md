@@ -149,10 +149,12 @@ The tenth that a full load or a correction may drop is that of the site's users,
 those in its days. A correction without any lines withdraws the original, and is not refused for
 that. A Delta log shows that its table is whole only if its commits count their files, and one
 partition of it counts as one file. A manifest or `-of-00008` speaks only for a load of one folder.
-A file that is named is numbered like a part if it has a job's name, such as `part-3` or `data_3`.
+A file that is named is numbered like a part if it has a job's name, such as `part-3`, or ends like `plays_3`.
 The only file of a folder is if its name has any number but a date.
 
-A correction is judged by how many users fewer it has, so one that only mends keys needs no option.
+While a file of rows is lost, the largest load that still counts says how many users there were.
+
+A correction is judged by how many users fewer it has in each day, so one that only mends keys needs no option.
 If it is one file, it may also take back a tenth, and any day of a history. A full correction drops
 users without an option only if it is one file, and has no fewer users than before.
 

@@ -102,7 +102,7 @@ A folder is refused if its data may be incomplete or would count twice. The erro
 
 - pandas' `to_parquet(partition_cols=...)` and Spark's `mode("append")` leave an earlier write's
   files in place. Two such writes are refused if most pairs of a user and an item in one are also in
-  the other, in the same partitions. Two other files whose names differ only in a UUID, as DuckDB's
+  the other, in the same partitions, and for Spark also the other way round. Two other files whose names differ only in a UUID, as DuckDB's
   do, are refused if they have the same pairs. Empty the folder first, or pass `--trust-files` if
   both should count.
 - A partition with its own `_SUCCESS` can be loaded while the rest of its table is being written.

@@ -82,6 +82,21 @@ right number of rows and met the contract against exact PCA. The worst missed 0.
 
 The loader of 0.11.0 ran against these nodes too. They refused its full load that lacked 5 of 100 users, and its addition of a full load's lines, and took its sound loads.
 
+## What a second test found
+
+An independent test of these rules on real nodes found eight faults. Each now has a test in `tests/inputs`.
+
+| fault | cause | fix |
+| --- | --- | --- |
+| A table's `_metadata` vouched for a partition that it did not list. | Parts without rows were let in by their ending alone. | It must list a file in that folder. |
+| A corrected history lost a day's file unnoticed. | A new day's users offset the lost ones. | Several files are judged day by day. |
+| Half an export passed for the repair of a lost file. | The count left lost files out. | It then compares with the listed loads' rows. |
+| A table counted twice if its loads by day and as a history overlapped. | They were compared only at the beginning. | The commit compares them too. |
+| An item waited though two users had it. | Only a user's first load was noted, and that ends first. | Her latest is noted too. If both end while a third counts, the item waits for her next line. |
+| Spark's append of a few late lines was refused. | Most of a tiny write is in any large one. | Each write must have most of the other. |
+| A full history was refused as a repeat of loads that it would drop. | Their days were not looked at. | They are passed over. |
+| A `replace` of 0.11.0 could not become an addition. | That release kept no earlier dates. | The other committed loads give them. |
+
 ## Cost
 
 A full load of bare files has the nodes read the stored keys a second time. For 1e7 entries of 200,000 users at three nodes, they took 1.32, 1.34, 1.33 and 1.41 CPU seconds,

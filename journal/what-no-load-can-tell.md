@@ -75,6 +75,7 @@ that would drop a user. In each case below, both histories have the same files, 
 | An addition, a first load or a `replace` has 19 bare parts, as the twentieth was lost or has yet to come. | Its job wrote 19. | A manifest, or `--parts` |
 | With `--assume-whole`, a full export lacks 5% of the users, as a part was lost. | They have left. | The same |
 | A folder has only `plays.parquet`, as a small `more.parquet` was lost. | The export is that file, and a few users have left. | The same |
+| A correction of bare files has lost one part, and gained a late one. | It mends the keys of as many users. | The same |
 | Tuesday's addition repeats half of Monday's, or all of it and one late line. | Those users played those items again. | Ids of events, or loads that replace |
 | DuckDB ran twice, and dealt the lines into other files. | It ran once, on a log in which each event happened twice. | An empty folder for each run |
 | `Miles Davis\|John Coltrane` is one user's list, and neither name occurs elsewhere. | It is the title of a record that one user has played. | One item on each line. Unless the site is open, the name stays there until a second user has it. |

@@ -143,3 +143,19 @@ def test_a_withdrawn_export_leaves_newer_batches_protected(site):
         site.load([("ann", "a", 1)], as_of=ago(3))
     site.load([("bo", "a", 1)], as_of=ago(3))
     site.check([("ann", "a", 7), ("bo", "a", 1)])
+
+
+def test_a_history_that_overtakes_a_load_of_its_table_is_not_added_to(site, gate):
+    site.declare(TODAY)
+    gate.before("commit", lambda: load_days(site, DATED, op="add", load_id="first"))
+    with repeat():
+        site.load(LINES, op="add", load_id="night", day=TODAY)
+    site.check(LINES)
+
+
+def test_a_full_history_takes_the_place_of_nights_that_were_a_day_late(site):
+    site.declare(TODAY)
+    site.load(LINES, day=YESTERDAY)
+    lines = [(*line, ago(2)) for line in LINES] + [(*line, YESTERDAY) for line in OTHER]
+    load_days(site, lines, full=True)
+    site.check(LINES + OTHER)

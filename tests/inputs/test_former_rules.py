@@ -1,6 +1,6 @@
 """Earlier releases' log entries keep their outcome, and their loads count for today's rules."""
 
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 
 import pytest
 from msgspec.structs import replace
@@ -91,3 +91,14 @@ def test_what_0_11_0_took_twice_stays_and_counts_for_a_third_load(site, monkeypa
     site.check(3 * LINE)
     with pytest.raises(Conflict, match="--again"):
         site.load(LINE, day=ago(2))
+
+
+@pytest.mark.parametrize("export", [ago(2), YESTERDAY])
+def test_a_replace_of_0_11_0_can_become_an_addition_after_the_others(site, monkeypatch, export):
+    night = {"load_id": "night", "as_of": YESTERDAY}
+    site.declare()
+    with former_entries(monkeypatch, "0.11.0"):
+        site.load([("ann", "a", 5)], as_of=export), site.load(LINE, **night)
+    with pytest.raises(Conflict) if export == YESTERDAY else nullcontext():
+        site.load(LINE, op="add", correct=True, **night)
+    site.check(LINE if export == YESTERDAY else [("ann", "a", 6)])

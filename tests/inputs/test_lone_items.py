@@ -135,3 +135,13 @@ def test_an_earlier_loader_s_users_are_joined_with_no_other_load_s(site):
     for tag in 1, 2, holders.SEVERAL:
         asked = holders.Holders(np.array([tag], np.uint8), np.zeros(0, holders.MARK))
         assert site.client.shareable("d", ["new"], asked) == [tag == holders.SEVERAL]
+
+
+@pytest.mark.parametrize("ended", [0, 1])
+def test_a_user_still_counts_if_one_of_her_two_loads_ends(site, ended):
+    nights = [{"load_id": str(day), "day": day} for day in (YESTERDAY, TODAY)]
+    site.declare(TODAY)
+    for value, night in enumerate(nights, 1):
+        add(site, [("ann", "new", value)], **night)
+    site.load([], correct=True, **nights[ended])
+    assert add(site, [("bo", "new", 5)], day=TODAY).columns_added == 1

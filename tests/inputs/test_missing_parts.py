@@ -12,7 +12,7 @@ from farspan.client.history import ingest_any
 from farspan.errors import BadInput, Conflict
 from farspan.inputs.options import ReadOptions
 from tests.campaign.patience import insist
-from tests.inputs.site import TODAY, USERS, YESTERDAY, table, with_and_without_days, write_csv
+from tests.inputs.site import TODAY, USERS, YESTERDAY, ago, table, with_and_without_days, write_csv
 from tests.inputs.test_history import history
 from tests.inputs.test_truncation import checksums
 from tests.rows.support import destroy
@@ -265,6 +265,7 @@ def test_a_number_of_parts_lists_only_files_that_would_show_a_cut(site, export, 
         ("plays.csv", False),
         ("part-00000.parquet", False),
         ("data_0.parquet", False),
+        ("plays_0.parquet", False),
     ],
 )
 def test_one_file_is_whole_if_it_would_show_a_cut_and_is_no_part(
@@ -364,3 +365,49 @@ def test_a_full_load_of_files_repairs_a_lost_file(site, export):
     destroy(site.nodes, site.service.store.state.files[next(iter(site.ledger.segments))])
     insist("a full load", lambda: load(site, export(ALL), full=True))
     site.check(ALL)
+
+
+def test_a_table_s_summary_does_not_speak_for_a_partition_that_it_lacks(site, tmp_path):
+    def write(name, lines):
+        (tmp_path / name).parent.mkdir()
+        pq.write_table(table(lines), tmp_path / name, metadata_collector=footers)
+        footers[-1].set_file_path(name)
+
+    footers = []
+    site.declare()
+    write("run=a/part.0.parquet", ALL)
+    pq.write_metadata(table(ALL).schema, tmp_path / "_metadata", metadata_collector=footers)
+    load(site, tmp_path / "run=a", full=True)
+    write("run=b/part.0.parquet", ALL[:100])
+    with refused(100):
+        load(site, tmp_path / "run=b", full=True)
+
+
+def test_a_new_day_does_not_make_up_for_a_lost_one(site, tmp_path):
+    def load_with(*days):
+        for day in days:
+            pq.write_table(history([(*line, day) for line in ALL]), tmp_path / f"{day}.parquet")
+        load(site, tmp_path, day_column="at", load_id="log", correct=True)
+
+    site.declare(TODAY)
+    load_with(ago(2), YESTERDAY)
+    (tmp_path / f"{YESTERDAY}.parquet").unlink()
+    with refused(200):
+        load_with(TODAY)
+    site.check(2 * ALL)
+
+
+@pytest.mark.parametrize("asked", [{"full": True}, {"load_id": "night", "correct": True}])
+def test_half_an_export_does_not_pass_for_the_repair_of_lost_files(site, export, asked):
+    site.declare()
+    site.load(ALL, load_id="night")
+    for file in list(site.ledger.segments):
+        destroy(site.nodes, site.service.store.state.files[file])
+    site.until(
+        lambda: (
+            site.service.holdings("d").unreadable
+            == len(site.service.store.state.ledger("d").segments)
+        )
+    )
+    with refused(100):
+        load(site, export(ALL[:100]), **asked)

@@ -211,7 +211,7 @@ class Loaders:
     def _ingest(self, command, on_progress):
         options = {name: getattr(command, name) for name in ("load_id", "op", "full", "seal")}
         options |= {"correct": command.correct, "on_progress": on_progress}
-        options["again"] = command.op == "add"  # its lines are new, even after a day's full load
+        options["any_day"] = self.window  # additions may follow a full load, but repeat nothing
         if command.day == "column":
             data, options["day_column"] = history(command.lines), "at"
         else:

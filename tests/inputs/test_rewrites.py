@@ -68,3 +68,9 @@ def test_the_files_of_duckdb_s_threads_may_share_most_entries(tmp_path):
     write_as(tmp_path, DUCKDB, range(900))
     write_as(tmp_path, DUCKDB, range(1, 901))
     assert read(tmp_path)["1"] == {"jazz": 2}
+
+
+def test_spark_may_append_a_few_late_lines_of_the_same_users_and_items(tmp_path):
+    write_as(tmp_path, SPARK, range(900))
+    write_as(tmp_path, SPARK, range(3))
+    assert read(tmp_path)["1"] == {"jazz": 2}

@@ -60,10 +60,13 @@ def check_drops(
         )
     if all(each.listed for each in files) or all(load.content == NO_LINES for load in trials):
         return Drops(True, dropped)
-    # Lines may move between days, so those count together. One file cannot have lost a whole day.
+    # One file cannot have lost a whole day, and its lines may move between days. Among several
+    # files, a day that has grown says nothing of another.
     alone = files[0].alone
     days = [load.day for load in loads if not (alone and load.content == NO_LINES)]
     count = _Count(*map(sum, zip(*(counts[day] for day in days), strict=True)))
+    if not alone:
+        count = count._replace(lost=sum(max(0, counts[day].lost) for day in days))
     if count.lost > MOST_DROPPED * count.stored:
         raise _refusal(dataset, days, count, "if those rows should go, pass --allow-drop")
     if not (is_whole or _only_mends(loads, alone, count)):
@@ -92,11 +95,13 @@ def _refusal(dataset: str, days: Sequence[date | None], count: _Count, remedy: s
 
 
 def _count(client: RowsClient, dataset: str, load: Load, staged: Staged) -> _Count:
-    own = stored = compared = dropped = 0
+    own = stored = compared = dropped = least = 0
     for keys in _key_ranges(load, staged):
         found = client.count_lacking(dataset, keys)
         own, stored = own + len(keys.hashes), stored + found.stored
         compared, dropped = compared + found.compared, dropped + found.lacking
+        least = max(least, found.least_saved)
+    stored, compared, dropped = max(stored, least), max(compared, least), max(dropped, least - own)
     return _Count(stored, dropped, compared - own if load.corrects else dropped)
 
 

@@ -183,9 +183,10 @@ class Walker:
             sizes = {path: size for each in manifests for path, size in each.sizes.items()}
             lists = named and self._one_export
             listed = _listed(place, listing, manifests) if lists else set()
+            endings = _endings_listed(place, manifests) if lists else set()
             for file, delta in found:
                 listed_bytes = sizes.get(file.path, file.listed_bytes)
-                is_listed = file.path in listed or (lists and _is_spanned(file, manifests))
+                is_listed = file.path in listed or file.path.suffix in endings
                 file = replace(file, listed=is_listed, listed_bytes=listed_bytes)
                 yield Found(file, delta)
         else:
@@ -266,8 +267,10 @@ def _listed(
     return shards.union(*(each.listed for each in manifests))
 
 
-def _is_spanned(file: File, manifests: Iterable[Manifest]) -> bool:
-    return any(file.path.suffix in each.endings for each in manifests)
+def _endings_listed(folder: File, manifests: Iterable[Manifest]) -> set[str]:
+    """A table's manifest says nothing of a partition that another export wrote."""
+    own = (e for e in manifests if any(path.is_relative_to(folder.path) for path in e.listed))
+    return {ending for each in own for ending in each.endings}
 
 
 def _shown(folder: File, listing: Mapping[str, FileType]) -> dict[str, FileType]:

@@ -17,8 +17,12 @@ from farspan.inputs.ids import Hashes, as_texts, hash_texts, scramble
 from farspan.inputs.threads import map_ahead
 
 UUID = r"[\da-f]{8}(?:-[\da-f]{4}){3}-[\da-f]{12}"
+RANDOM = rf"{UUID}|[\da-f]{{32}}"
 # pyarrow and Spark draw one id for all files of a write.
-WRITES = (r"(?P<id>[\da-f]{32})-\d+\.parquet", rf"part-\d{{5,}}-.*(?P<id>{UUID}).*[-.]c\d{{3}}\..*")
+WRITES = ARROW, SPARK = (
+    r"(?P<id>[\da-f]{32})-\d+\.parquet",
+    rf"part-\d{{5,}}-.*(?P<id>{UUID}).*[-.]c\d{{3}}\..*",
+)
 SAMPLE = 256  # entries of each write
 
 Write = list[tuple[Source, int]]  # its files, each with the number of its folder
@@ -27,7 +31,8 @@ Write = list[tuple[Source, int]]  # its files, each with the number of its folde
 def check_written_once(sources: Sequence[Source]) -> None:
     """Raise BadInput if one write has most entries of another, in the same folders.
 
-    Values do not count, since the second write may have corrected them.
+    Values do not count, since the second write may have corrected them. Spark appends only when
+    it is told to, often a few late lines, so each of its two writes must have most of the other.
     """
     _check_no_twins(sources)
     if not (writes := _sharing_folders(sources)):
@@ -36,13 +41,17 @@ def check_written_once(sources: Sequence[Source]) -> None:
     sizes = np.array(list(map(len, samples)))
     sought, places = np.unique(np.concatenate(samples), return_inverse=True)
     owners = np.arange(len(writes)).repeat(sizes)
-    for write in writes:
+    has_most = set[tuple[int, int]]()
+    for number, write in enumerate(writes):
         found = np.zeros(len(sought), bool)
         for hashes in _entries(write) if len(sought) else ():
             at = sought.searchsorted(hashes).clip(max=len(sought) - 1)
             found[at[sought[at] == hashes]] = True
-        for other in np.flatnonzero(2 * np.bincount(owners, found[places], len(writes)) > sizes):
-            if writes[other] is not write:
+        shared = np.bincount(owners, found[places], len(writes))
+        for other in np.flatnonzero(2 * shared > sizes).tolist():
+            has_most.add((number, other))
+            is_spark = re.fullmatch(SPARK, write[0][0].name.rpartition("/")[2])
+            if other != number and (not is_spark or (other, number) in has_most):
                 raise BadInput(
                     f"the write of {write[0][0].name} has most users and items of the write of "
                     f"{writes[other][0][0].name}, so they may be one export that would count "
@@ -55,8 +64,8 @@ def _check_no_twins(sources: Sequence[Source]) -> None:
     series = defaultdict[str, list[Source]](list)
     for source in sources:
         folder, _, name = source.name.rpartition("/")
-        if source.kind == "table" and re.search(UUID, name) and not _write_of(name):
-            series[f"{folder}/{re.sub(UUID, '', name)}"].append(source)
+        if source.kind == "table" and re.search(RANDOM, name) and not _write_of(name):
+            series[f"{folder}/{re.sub(RANDOM, '', name)}"].append(source)
     for files in (each for each in series.values() if len(each) > 1):
         seen: dict[int, Source] = {}
         for file, total in zip(files, map_ahead(_sum_of, files), strict=True):

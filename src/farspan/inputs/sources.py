@@ -127,9 +127,11 @@ def _stands_alone(named: File, found: Found) -> bool:
     path = found.place.path
     if found.delta is not None:
         return named.path.is_relative_to(path)
+    stem = series_of(path.name.partition(".")[0])
     if path == named.path:
-        return not (re.search(PART, path.name) or shard_of(path.name))
-    return path.parent == named.path and "#" not in series_of(path.name.partition(".")[0])
+        is_numbered = re.search(PART, path.name) or re.search(r"(^|[-_])#$", stem)
+        return not (is_numbered or shard_of(path.name))
+    return path.parent == named.path and "#" not in stem
 
 
 def _doubtful_part(sources: Sequence[Source]) -> str:
@@ -256,7 +258,8 @@ def _open_file(file: File, options: ReadOptions) -> Source:
         is_whole = kind in TEXTS and not file.compression and is_proven_whole(file)
     if not size_bytes:
         with _unless_written(file, state):
-            return _open_empty(file, kind, is_whole or state.size_bytes > 0)
+            empty = _open_empty(file, kind, is_whole or state.size_bytes > 0)
+        return replace(empty, checks_itself=state.size_bytes > 0)
     if not kind:
         raise BadInput(
             f"the name {file} does not show its format; give --format as one of "

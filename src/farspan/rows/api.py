@@ -439,6 +439,7 @@ class Lacking(Struct, frozen=True):
     stored: int = 0  # in its buckets and its day
     compared: int = 0  # those of them that its load has saved, or else all
     lacking: int = 0  # those of the compared ones that have other keys
+    least_saved: int = 0  # if a file is lost: how many were to be compared in all buckets, at least
 
 
 class JsonRow(Spec, frozen=True, kw_only=True):

@@ -143,7 +143,7 @@ class _Begin(Change):
             since_us = each.since_us if self.trial and each.load.full else 0
             answers[each.load.id] = replace(each.load, missing=each.missing(), since_us=since_us)
         check_may_commit(ledger, new, self.revised, self.shares_days)
-        if self.by_loads:
+        if len(wanted) > len(new):  # with the days that a correction leaves as they are
             repeats.check_across_forms(ledger, wanted)
         if not self.trial:
             self._open(state, new, running)

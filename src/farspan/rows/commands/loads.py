@@ -343,6 +343,7 @@ def check_may_commit(
         if not running.by_loads:
             former_repeats.check(ledger, running)
     repeats.check(ledger, days)
+    repeats.check_across_forms(ledger, days)
     for running in (each for each in days if each.declared and not each.any_day):
         if running.night:
             exports.check_has_date(ledger, running.load)

@@ -1,6 +1,7 @@
 """Finds the users whose rows a load would drop or take back, since it lacks them."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from farspan.errors import Conflict
 from farspan.rows.api import KeyRange, Lacking
@@ -16,7 +17,15 @@ from farspan.specs import Cut
 
 async def count_lacking(store: Store, dataset: str, keys: KeyRange) -> Lacking:
     await store.host.log.sync()
-    return await _count(store, Shards(store), dataset, keys, np.array(keys.hashes, np.uint64))
+    found = await _count(store, Shards(store), dataset, keys, np.array(keys.hashes, np.uint64))
+    ledger = store.state.ledger(dataset)
+    slots = (bucket * BUCKET_SLOTS for bucket in keys.buckets)
+    files = [file for file, part in ledger.segments_in(*slots).items() if part.day == keys.day]
+    if not losses.unreadable(store.state, files, store.host.log.members()):
+        return found
+    loads = (each for each in ledger.committed.values() if keys.load in (None, each.id))
+    rows = (each.rows for each in loads if each.day == keys.day and ledger.counts(each))
+    return replace(found, least_saved=max(rows, default=0))
 
 
 async def check_none(

@@ -58,10 +58,21 @@ def check_addition(ledger: Ledger, load: Load) -> None:
     """Raise Conflict if it is an addition whose lines an export may already have."""
     if load.op != "add" or load.content == NO_LINES or not (own := load.exported):
         return
-    before = _dates_before(ledger, load.id)
-    if not (replaced := before.replaced if before else newest_replacing(ledger)).precedes(own):
+    if not (replaced := _newest_replacing_but(ledger, load.id)).precedes(own):
         with_times = ", or give both their times in --as-of" * (own.day == replaced.day)
         raise _may_count_twice(ledger, own, replaced, FOR_LOAD + with_times)
+
+
+def _newest_replacing_but(ledger: Ledger, load_id: str) -> AsOf:
+    """Without the load of that id, which is taken back. 0.11.0 kept no dates from before it."""
+    if before := _dates_before(ledger, load_id):
+        return before.replaced
+    newest, own = newest_replacing(ledger), ledger.committed.get(load_id)
+    if not (own and own.op == "replace" and own.exported == newest):
+        return newest
+    others = (e for e in ledger.committed.values() if e.op == "replace" and e.rows and e is not own)
+    dates = (e.exported for e in others if e.exported and not newest.precedes(e.exported))
+    return max(dates, key=_latest, default=AsOf(date.min))
 
 
 def check_added_batch(ledger: Ledger, as_of: date) -> None:

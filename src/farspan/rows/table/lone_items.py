@@ -53,12 +53,17 @@ def tags_in(notes: Notes, marks: Marks) -> Tags:
 
 
 def places_for(notes: Notes, new: NDArray[np.void], lines: Lines) -> NDArray[np.intp]:
-    """Which of its name's notes each new one replaces, or -1 if it says nothing new."""
+    """Which of its name's notes each new one replaces, or -1 for none.
+
+    A known user is noted again, since her earlier load may end first, but not in another's place.
+    """
     known = tags_in(notes, lines.lasting)
     worth = np.isin(notes["mark"], lines.possible) + 2 * np.isin(notes["mark"], lines.lasting)
     worth[notes["tag"] == NOBODY] = 0
     worth[notes["mark"] == new["mark"][:, None]] = -1  # a rerun's own
-    return np.where(joined(known, new["tag"]) == known, -1, worth.argmin(axis=1))
+    is_known, is_taken = joined(known, new["tag"]) == known, worth.min(axis=1) == 1
+    needless = (new["tag"] == NOBODY) | (known == SEVERAL) | (is_known & is_taken)
+    return np.where(needless, -1, worth.argmin(axis=1))
 
 
 def store(ledger: Ledger, places: NDArray[Any], new: NDArray[np.void]) -> None:

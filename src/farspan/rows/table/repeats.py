@@ -31,9 +31,10 @@ def check(ledger: Ledger, days: Sequence[OpenLoad]) -> None:
             twins[other.checksum].append(other)
         if other.full and other.day:
             exports[other.day] = other
+    dropped_days = {each.load.day for each in days if each.load.full}
     for load in loads:
         for other in twins[load.checksum]:
-            if _doubles(ledger, load, other):
+            if other.day not in dropped_days and _doubles(ledger, load, other):
                 raise already_loaded(ledger, load, other)
         if old_loads.would_double(ledger, load):
             raise already_loaded(ledger, load, None)
@@ -49,7 +50,8 @@ def check(ledger: Ledger, days: Sequence[OpenLoad]) -> None:
 def check_across_forms(ledger: Ledger, wanted: Sequence[OpenLoad]) -> None:
     """Raise Conflict if the same lines are in one day of one load, and in several of a history."""
     loads = [each.load for each in wanted if each.load.content != NO_LINES]
-    if not (loads and loads[0].day and loads[0].checksum) or wanted[0].again:
+    is_asked = wanted[0].by_loads and not wanted[0].again
+    if not (is_asked and loads and loads[0].day and loads[0].checksum):
         return
     own, dropped_days = _joined(loads), {load.day for load in loads if load.full}
     others: defaultdict[str, list[Load]] = defaultdict(list)
