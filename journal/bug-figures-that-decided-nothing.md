@@ -24,4 +24,5 @@ Beside a column such as years, a night committed with 56% missed for a stated 0.
 At first that refused 6 cases of the catalogue, in which the variances were within 17%. Their lower ends were 0 only because the bands' sums of scores and of rows are very noisy if a component lies in a few rows, and those bound the centring.
 One more small sum, of all scores under the row bound, bounds it far better. It takes a twentieth of the variances' exposure. A bound from the released mean's error did not do, as clipping makes that wide on heavy tails.
 
-A null bound still commits if such components together hold under 1% of the variance, as when k exceeds the rank.
+That share alone was not enough: beside a column of incomes, the sweep's job 8046 committed a variance that was 69% off, as the share was 0.5%. So the default limit now refuses any job without a bound. That was 1 of the sweep's 248 commits.
+It also refuses a k over the rank of the rows, which committed before.

@@ -56,3 +56,19 @@ These are 24 nights without further rounds or looks, and the means of the last 1
 
 **Doubling both whenever the parent stated over 0.35% failed.** It costs 0.005 a night, and the check's own noise still buys further rounds, so night 83 had spent 4.45. Without it, night 70 had spent 3.66, at 0.025 a night.
 What is left to try is a check that pools several nights, a cheaper cold job, and letting a night start from a refused one's result.
+
+## The sweep
+
+`benchmarks/sweep.py --first 8000 --chains 60` has 300 jobs, none with an item power. It ran at commit 971a7d32, in one draw. The figures of 0.11.0 are those of the review that proposed pricing only new residuals.
+
+| | 0.11.0 | now |
+| --- | --- | --- |
+| Committed | 234 | 248 |
+| Of those, without a bound on the variances | 30 | 1, which is now refused |
+| Outside the cost's bound, committed or accepted | 11 | 2, both refused |
+| Refused at a miss under 0.5% | 8 | 4 |
+
+Another 288 jobs drew ten weightings, communities on rare items, risen items and unused columns, and were judged under the true counts. Of 267 commits, one was outside the bound, at 1.69% for 0.90%. One job was refused needlessly.
+The author of the changes wrote that generator, so it is no independent test.
+
+The reconstruction search on CiteULike-a, with both powers at k = 64 and three jobs, recovered no row of one user. Its largest fragment was 28 of 229 items, from the model.

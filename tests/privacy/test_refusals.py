@@ -109,6 +109,16 @@ def test_a_variance_without_a_lower_bound_counts_as_unseen(monkeypatch):
         fit(calm(), 4, SolverSettings(max_privacy_cost=0.05), policy="private")
 
 
+def test_by_default_not_even_a_small_variance_is_published_without_a_bound():
+    """The columns of money are equal, so the last component has no variance."""
+    money = rows.random(0).lognormal(6, 0.6, (30_000, 1)).round()
+    sites = rows.split(np.hstack([money, money, rows.random(1).lognormal(6, 0.6, money.shape)]))
+    with pytest.raises(Refused, match="1 of the 3 variances without a bound") as refusal:
+        fit(sites, 3, policy="private")
+    fit(sites, 3, SolverSettings(max_privacy_cost=figure_in(refusal)), policy="private")
+    assert fit(sites, 2, policy="private").solution.quality.variance_error < 1
+
+
 def test_a_bound_on_the_variances_is_stated_however_wide():
     version = Trial(0)(rows.beside_incomes(0), 4)
     assert version.quality.variance_error > 1 > version.variance_error

@@ -13,6 +13,7 @@ from farspan.algorithm.publish import Components
 from farspan.algorithm.rows import Rows
 from farspan.arrays import Array
 from farspan.dataflow.blocks import inner, mapped
+from farspan.errors import Refused
 from farspan.kernels.dense import picked
 from farspan.specs import MAX_PRIVACY_COST, Privacy
 
@@ -56,6 +57,7 @@ async def solve(snapshot: BoundedSnapshot) -> tuple[Rows, Components]:
         found = _with_parent(found, start.miss)
     cost = quality.costs(found, far)[0]
     forecast.refuse_if_dear(strips, cost, cost, _remedy(strips, found, far, centre))
+    _refuse_if_unbounded(strips, found)
 
     along_parent = await _along_parent(strips, found) if strips.job.has_parent else None
     mass_noise, count_noise = await strips.site.compute(_usual_doubts, strips)
@@ -92,6 +94,18 @@ async def solve(snapshot: BoundedSnapshot) -> tuple[Rows, Components]:
 def _usual_doubts(strips: Strips) -> list[float]:
     """Of the masses and of the counts, for each row."""
     return [float(np.median(own.doubts)) / strips.n for own in (strips.items, strips.items.counts)]
+
+
+def _refuse_if_unbounded(strips: Strips, found: schedule.Found) -> None:
+    """A variance without a bound is published only by a model that accepts more than is usual."""
+    if found.unbounded and strips.job.max_privacy_cost <= MAX_PRIVACY_COST:
+        count = np.count_nonzero((found.low <= 0) & (found.high > 0))
+        raise Refused(
+            f"the noise leaves {count} of the {strips.k} variances without a bound, as it cannot "
+            "tell them from zero. Lower k, or rescale any columns of far larger values than the "
+            f"rest. Or accept such variances with --max-privacy-cost {2 * MAX_PRIVACY_COST:g}, "
+            f"on this job or with `farspan model set {strips.job.model.name}`"
+        )
 
 
 def _with_parent(found: schedule.Found, before: float) -> schedule.Found:
