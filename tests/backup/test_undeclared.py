@@ -8,7 +8,7 @@ import pytest
 
 from farspan import Client
 from farspan.client.operator import OperatorClient
-from farspan.errors import Conflict, Refused
+from farspan.errors import Conflict
 from farspan.jobs.api import JobRequest, Resume
 from farspan.sim.federation import Federation
 from farspan.specs import ModelSpec
@@ -98,7 +98,7 @@ def test_a_job_that_was_open_at_the_snapshot_ends_though_its_version_is_gone(tmp
         home.jobs.delete_model("m")
 
 
-def test_a_replay_that_forks_the_items_stops_jobs_and_misleads_no_reader(tmp_path):
+def test_a_replay_s_new_items_wait_for_the_site_that_has_the_lost_ones(tmp_path):
     with two_sites(tmp_path) as (federation, clients):
         eu, us = clients.values()
         load(eu, "first")
@@ -115,13 +115,11 @@ def test_a_replay_that_forks_the_items_stops_jobs_and_misleads_no_reader(tmp_pat
         federation.start("us")
         federation.wait_ready("us")
         resume(eu)
-        with pytest.raises(Conflict, match="other columns"):
-            Client(eu.connection).model("m", 1, wait_s=PATIENCE_S).transform(fan)
-        assert np.array_equal(us.model("m", 1, wait_s=PATIENCE_S).transform(fan), expected)
-        for job in "after", "declared-again":
-            with pytest.raises(Refused, match="other items"):
-                run(eu, job)
-            eu.jobs.create_model(MODEL)
+        for client in Client(eu.connection), us:
+            assert np.array_equal(client.model("m", 1, wait_s=PATIENCE_S).transform(fan), expected)
+        assert eu.rows.catalogue("d") == us.rows.catalogue("d")
+        before, after = us.model("m", 1), run(eu, "after")
+        assert after.manifest.solution.entries == before.manifest.solution.entries
 
 
 def test_a_site_resumes_as_reloaded_only_with_its_lost_load_and_quarantine(tmp_path):

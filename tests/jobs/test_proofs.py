@@ -14,6 +14,7 @@ from farspan.jobs import change_memory, changes, node_keys, notes, stand_ins
 from farspan.jobs.api import Resume
 from farspan.jobs.change_memory import BATCHES, LOADS
 from farspan.rows.api import Dataset, Quarantine
+from farspan.rows.batch import Batch
 from farspan.rows.state import Ledger
 from farspan.steady import Span
 from tests.backup.conftest import store  # noqa: F401
@@ -362,3 +363,88 @@ def test_the_longest_note_fits():
         loss_us=most,
     )
     assert len(note.sealed(changes.AESSIV(bytes(32)))) == notes.NOTE_BYTES
+
+
+@on_stage()
+async def test_a_correction_to_other_lines_is_no_repeat(stage):
+    await load(stage, "monday", "u")
+    await stage.back_up("b")
+    await load(stage, "monday", "u", "v", "w", correct=True)
+    await lose(stage)
+    await load(stage, "monday", "u", "v", correct=True, replay=True)
+    await refused(stage, "load monday")
+
+
+@on_stage()
+async def test_a_repeat_does_not_count_if_an_older_erasure_has_followed_it(stage):
+    async def erase_and_readmit():
+        await stage.rows["b"].erase("d", ["ann"], batch_id="gdpr")
+        await stage.rows["b"].readmit("d", ["ann"], TODAY, "back", purged=True)
+
+    await stage.back_up("b")
+    await erase_and_readmit()
+    await load(stage, "night", "ann", as_of=TODAY)
+    await lose(stage)
+    await load(stage, "night", "ann", as_of=TODAY, replay=True)
+    await erase_and_readmit()
+    await refused(stage, "load night")
+
+
+@pytest.mark.parametrize("export", ["purged", "from before the backup"])
+@on_stage()
+async def test_an_old_export_stands_in_for_no_later_load(stage, export):
+    await load(stage, None, "first", "u", full=True)
+    await stage.back_up("b")
+    if export == "purged":
+        await load(stage, None, "first", "v", "erased", full=True)
+    await load(stage, "tuesday", "w")
+    await stage.rows["b"].erase("d", ["erased"], batch_id="gdpr")
+    await lose(stage)
+    await load(stage, None, "first", "v" if export == "purged" else "u", full=True, replay=True)
+    await stage.rows["b"].erase("d", ["erased"], batch_id="gdpr")
+    await refused(stage, "load tuesday")
+
+
+@on_stage()
+async def test_an_erased_user_s_batch_may_come_empty_and_her_quarantine_comes_back_by_itself(stage):
+    rows = stage.rows["b"]
+    await stage.back_up("b")
+    await stage.put("b", "ann")
+    await rows.quarantine("d", "ann")
+    await rows.erase("d", ["ann"], batch_id="gdpr")
+    await lose(stage)
+    await rows.put("d", "ann", Batch([], [0], [], []), replay=True)
+    await rows.erase("d", ["ann"], batch_id="gdpr")
+    await resume(stage)
+    assert [each.until_us for each in await rows.quarantines("d")] == [None]
+
+
+@on_stage()
+async def test_a_quarantine_whose_repeat_was_lifted_is_still_asked_for(stage):
+    await stage.back_up("b")
+    for lift in False, True, False:
+        await stage.rows["b"].quarantine("d", "first", lift=lift)
+    await lose(stage)
+    for lift in False, True:
+        await stage.rows["b"].quarantine("d", "first", lift=lift)
+    await refused(stage, "a quarantine")
+
+
+@on_stage()
+async def test_what_a_full_load_dropped_is_not_back_though_that_load_was_taken_back(stage):
+    async def replace_and_take_back(**options):
+        options |= {"day": TODAY, "allow_drop": True}
+        await load(stage, "night", "wrong", dataset="e", full=True, **options)
+        await ingest("e", empty, load_id="night", correct=True, **options)
+
+    empty = pa.table({"user": pa.array([], pa.string()), "item": pa.array([], pa.int64())})
+    ingest = Blocking(Client(stage.cluster["b"].connect())).ingest
+    await stage.rows["b"].create_dataset("e", columns=4, window_days=5)
+    await stage.jobs["b"].wait_dataset_declared("e")
+    await load(stage, "old", "dropped", dataset="e", day=TODAY)
+    await stage.back_up("b")
+    await replace_and_take_back()
+    await lose(stage)
+    assert "first load any lines under this id with --full" in await listed(stage)
+    await replace_and_take_back(replay=True)
+    await resume(stage)

@@ -73,10 +73,10 @@ async def test_a_batch_that_an_older_load_has_overwritten_is_asked_for_again(sta
 @known("nothing tells a purged export from another file with as few users")
 @on_stage()
 async def test_a_wrong_file_with_fewer_users_is_no_repeat(stage):
-    await stage.rows["b"].erase("d", ["someone"])
     await stage.back_up("b")
     await load(stage, "monday", "u", "v")
     await lose(stage)
+    await stage.rows["b"].erase("d", ["someone"])
     await load(stage, "monday", "u", replay=True)
     await refused_for(stage, "load monday")
 

@@ -216,6 +216,12 @@ def loads_of(ledger: Ledger, span: Span) -> list[Change]:
     return _noted(ledger, span, map(step, reversed(loads)), sum(map(_weight, loads)))
 
 
+def empty_loads(ledger: Ledger) -> list[Change]:
+    """They have no notes, but may repeat a load whose users were all purged from its files."""
+    loads = (each for each in ledger.committed.values() if each.op != "erase")
+    return [_of_load(ledger, each, {}) for each in loads if not _changes_rows(each)]
+
+
 def _changes_rows(load: Load) -> bool:
     return load.op != "erase" and bool(load.rows or load.erased_rows or load.full or load.corrects)
 

@@ -13,22 +13,25 @@ from numpy.typing import NDArray
 
 from farspan.jobs.changes import Change
 from farspan.jobs.erasure_order import Note, notes_of
-from farspan.rows.state import Bar
+from farspan.rows.state import FOREVER_US, Bar
 from farspan.rows.table.erasures import barred, packed, unpacked
 
 Keys = NDArray[np.bool_]
 
 
 class LeftOut:
-    def __init__(self, bars: Sequence[Bar], lost: Sequence[Note]) -> None:
+    def __init__(self, bars: Sequence[Bar], lost: Sequence[Note], back_us: int) -> None:
         self._marks = np.unique(unpacked(bar.marks for bar in bars if bar.from_day))
         self._repeated = self._narrowed([bar for bar in bars if bar.digest])
         by_keys = {note.digest: note.time_us for note in lost}
         by_id = {note.request: note.time_us for note in reversed(lost)}
-        made = (
-            replace(bar, time_us=by_id.get(note.request, by_keys.get(note.digest, bar.time_us)))
-            for bar, note in zip(self._repeated, notes_of(self._repeated, lost), strict=True)
-        )
+
+        def made_us(note: Note) -> int:
+            own_us = note.time_us if note.time_us <= back_us else FOREVER_US
+            return by_id.get(note.request, by_keys.get(note.digest, own_us))
+
+        pairs = zip(self._repeated, notes_of(self._repeated, lost), strict=True)
+        made = (replace(bar, time_us=made_us(note)) for bar, note in pairs)
         self._original = sorted(made, key=lambda bar: bar.time_us)
         self._seen: dict[object, tuple[Keys, Keys]] = {}
 
@@ -48,10 +51,11 @@ class LeftOut:
             return True
         then, erased_since = self._fates(self._original, lost)
         now, erased_after = self._fates(self._repeated, repeat)
-        if (then & erased_since & now & ~erased_after).any():
-            return False  # both would have saved her lines, and only the first were erased
-        same_keys = np.array_equal(then & ~erased_since, now & ~erased_after)
-        return same_keys or repeat.erased_users == lost.erased_users
+        if (then & now & (erased_since != erased_after)).any():
+            return False  # both would have saved her lines, and only those of one were erased
+        kept_then, kept_now = then & ~erased_since, now & ~erased_after
+        directions = int((kept_then & ~kept_now).any()) + int((kept_now & ~kept_then).any())
+        return directions <= (repeat.erased_users == lost.erased_users)
 
     def _fates(self, bars: list[Bar], load: Change) -> tuple[Keys, Keys]:
         """Which of the keys it would have saved, and which were erased after it."""

@@ -18,6 +18,7 @@ from farspan.jobs.erasure_order import Note, merged, notes_of
 from farspan.jobs.site import SiteServices
 from farspan.jobs.stand_ins import Due, Recovering
 from farspan.rows import expiry
+from farspan.rows.commands.cuts import SetQuarantine
 from farspan.rows.state import FOREVER_US, Ledger
 
 STEPS = 20  # of a dataset, in one message
@@ -28,6 +29,7 @@ class Owed(NamedTuple):
     unplaced: list[Change]  # of no dataset that the site has, or knows to be deleted
     restamped: dict[str, dict[Note, Note]]  # by dataset, as `_restamped`
     moot: list[Change]
+    by_itself: list[tuple[str, Change]]  # with their datasets; see `Due`
 
 
 async def any_due(site: SiteServices, lost: list[Change]) -> bool:
@@ -54,8 +56,10 @@ async def _owed(site: SiteServices, notes: list[Change]) -> Owed:
         recovering = Recovering(site.back_since_us(), today, *past)
         dues[name] = await site.host.io(stand_ins.missing, ledgers[name], own, recovering)
     moot = [due.change for each in dues.values() for due in each if due.moot]
-    dues = {name: [due for due in each if not due.moot] for name, each in dues.items()}
-    return Owed({name: each for name, each in dues.items() if each}, unplaced, restamped, moot)
+    alone = [(name, due.change) for name, each in dues.items() for due in each if due.by_itself]
+    asked = {name: [d for d in each if not (d.moot or d.by_itself)] for name, each in dues.items()}
+    asked = {name: each for name, each in asked.items() if each}
+    return Owed(asked, unplaced, restamped, moot, alone)
 
 
 def _restamped(
@@ -104,7 +108,7 @@ def _datasets(site: SiteServices) -> tuple[dict[str, Ledger], dict[bytes, str | 
 
 def _copied(ledger: Ledger) -> Ledger:
     other = copy(ledger)
-    for part in "receipts", "committed", "quarantines", "bars", "stamps":
+    for part in "receipts", "committed", "quarantines", "bars", "stamps", "segments":
         setattr(other, part, copy(getattr(ledger, part)))
     return other
 
@@ -136,9 +140,10 @@ class Listing(NamedTuple):
     erasures: list[Finding]
     changes: list[str]
     carried: list[Change]  # see `Recovery.carried`
+    quarantines: list[SetQuarantine]  # that the site repeats by itself
 
 
-async def listing(site: SiteServices, with_rows: bool, with_erasures: bool) -> Listing:
+async def listing(site: SiteServices, admin: str, with_rows: bool, with_erasures: bool) -> Listing:
     """What a resumption asks for."""
     notes, rows = site.state.recovery.lost_changes, site.rows.store.state
     owed, erasures = await _owed(site, notes), lost_erasures.listed(site)
@@ -175,7 +180,12 @@ async def listing(site: SiteServices, with_rows: bool, with_erasures: bool) -> L
             )
     causes += _unplaced_words(site, owed.unplaced) if with_rows else ()
     findings = list(lost_erasures.missing(site, details if with_erasures else None))
-    return Listing(findings, causes, [_carried(site, each) for each in owed.moot])
+    quarantines = [
+        SetQuarantine(name, f"{each.row:016x}", admin, "repeated after a loss", not each.lines)
+        for name, each in owed.by_itself
+        if each.row and name in rows.ledgers
+    ]
+    return Listing(findings, causes, [_carried(site, each) for each in owed.moot], quarantines)
 
 
 def _carried(site: SiteServices, moot: Change) -> Change:
@@ -198,7 +208,9 @@ async def _words(site: SiteServices, dataset: str, due: Due, place: list[str]) -
         with suppress(FarspanError):
             key = await site.rows.key_of(dataset, change.row)
             details += [f"of key {key!r}"] * bool(key)
-    if due.counts:
+    if due.drops:
+        details.append("but first load any lines under this id with --full, as it took that back")
+    elif due.counts:
         details.append("but what this id has added had another effect, so load a new export")
     elif due.tried:
         details.append("under a new id, since what was sent under this one had another effect")

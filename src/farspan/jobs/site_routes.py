@@ -172,7 +172,8 @@ class SiteRoutes:
             raise NotReady(site.unproven)
         askings, owed = site.state.askings, len(site.state.recovery.lost_changes)
         reloaded, erased, lacks = resume.rows == "reloaded", not resume.accept_lost_erasures, []
-        missing, causes, carried = await lost_changes.listing(site, reloaded, erased)
+        listing = await lost_changes.listing(site, admin, reloaded, erased)
+        missing, causes, carried, quarantines = listing
         if missing and erased:
             lacks.append(f"{'; '.join(each.cause for each in missing)}. {missing[0].advice}")
         if reloaded and (causes := [*dropped.not_back(site), *causes]):
@@ -190,6 +191,8 @@ class SiteRoutes:
             await site.propose(Forfeit(site.name, refuses=False))
         for dataset, first_day in first_days.items():
             await site.rows.store.table.propose(Revive(dataset, first_day - timedelta(1)))
+        for quarantine in quarantines:
+            await site.rows.store.table.propose(quarantine)
         await self._note_unwitnessed_exposure()
         dormant = lost_erasures.dormant(site)
         settle = Settle(settlement, last_changes_us, askings=askings, dormant=dormant, files=True)

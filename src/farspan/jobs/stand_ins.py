@@ -19,7 +19,8 @@ from farspan.jobs.erasure_order import Note
 from farspan.jobs.left_out import LeftOut
 from farspan.rows.expiry import day_of
 from farspan.rows.state import FOREVER_US, Ledger
-from farspan.rows.table.erasures import barred
+from farspan.rows.table import tally
+from farspan.rows.table.erasures import MARK_BYTES, barred
 
 
 class Recovering(NamedTuple):
@@ -41,6 +42,8 @@ class Due(NamedTuple):
     counts: bool = False  # that is an addition whose rows are still there
     unnoted: bool = False  # it stands for all of its kind before it, whose notes no site has kept
     moot: bool = False  # it would change nothing here, but might after another restore
+    by_itself: bool = False  # the quarantine of an erased key, which the admin may no longer have
+    drops: bool = False  # it took back a full load, and the rows that this had dropped are here
 
 
 def missing(ledger: Ledger, lost: Iterable[Change], site: Recovering) -> list[Due]:
@@ -93,8 +96,9 @@ def _own_changes(ledger: Ledger, lost: list[Change], back_us: int) -> list[Chang
     """Oldest first. Of the batches, only those that can stand in for a lost one."""
     everything = Span(most=FOREVER_US)
     since = everything._replace(after_us=min(lost[0].time_us, back_us))
-    older = (ledger.receipts.get(each.name) for each in lost if each.kind == "batch")
-    own = [changes.of_batch(each) for each in older if each and each.time_us <= since.after_us]
+    named = (ledger.receipts.get(each.name) for each in lost if each.kind == "batch")
+    unlisted = (r for r in named if r and (r.time_us <= since.after_us or not tally.counts(r)))
+    own = [*map(changes.of_batch, unlisted), *changes.empty_loads(ledger)]
     for kind, source in changes.SOURCES.items():
         own += source(ledger, since if kind == "batch" else everything)
     return sorted(own, key=by_time)
@@ -108,8 +112,10 @@ def _id(change: Change) -> tuple[str, str | bytes]:
 class _Judge:
     def __init__(self, ledger: Ledger, lost: list[Change], site: Recovering) -> None:
         self._ledger, self._all_lost, self._site = ledger, lost, site
-        self._left_out = LeftOut(ledger.bars, site.erasures)
-        self._erased = sum(bar.keys for bar in ledger.bars if not bar.from_day)
+        self._left_out = LeftOut(ledger.bars, site.erasures, site.back_us)
+        since_us = min(lost[0].time_us, site.back_us)
+        erasures = (bar for bar in ledger.bars if bar.time_us > since_us and not bar.from_day)
+        self._erased = sum(len(bar.marks) for bar in erasures) // MARK_BYTES
         self._own = _own_changes(ledger, lost, site.back_us)
         held = [each for each in self._own if each.time_us <= site.back_us]
         originals = _originals(lost, held, site.open_us)
@@ -118,19 +124,27 @@ class _Judge:
         for each in (each for each in originals if last[_id(each)] is each):
             self._lost[each.day if each.kind in ("load", "batch") else each.kind].append(each)
         self._dropped_us = _dropped_us(originals)
+        self._were_full = {_id(each) for each in originals if each.full_since_us}
         self._lost_lines = {(_id(each), each.lines) for each in lost}
         self._own_dropped_us = _dropped_us(self._own)
         self._named = defaultdict[object, list[Change]](list)  # under the id of a lost change
         self._others = defaultdict[object, list[Change]](list)  # by their lines
         self._exports = defaultdict[date | None, list[Change]](list)  # full, and of new lines
-        lines = {each.lines for each in lost}
+        self._unnamed = defaultdict[date | None, list[Change]](list)  # loads, by their day
+        # Before a loss is open, the site's past includes what came after the lost changes.
+        lines = {each.lines for each in [*lost, *(e for e in held if e.time_us <= since_us)]}
+        unnamed = [each for each in originals if each.full_since_us and not each.name]
         for each in self._own:
             if each.name and _id(each) in last:
                 self._named[_id(each)].append(each)
-            else:
-                self._others[each.kind, each.lines].append(each)
-                is_new = each.lines not in lines and each.export_id not in site.settled
-                self._exports[each.day] += [each] * bool(each.full_since_us and is_new)
+                continue
+            self._others[each.kind, each.lines].append(each)
+            if each.lines in lines:
+                continue
+            self._unnamed[each.day] += [each] * (not each.name)
+            is_repeat = not each.name and any(self._is_purged(each, full) for full in unnamed)
+            if each.full_since_us and not (is_repeat or each.export_id in site.settled):
+                self._exports[each.day].append(each)
         self._stamps = {0, *changes.stamps_of(ledger)}
         roots = (each for each in lost if each.named and each.after_us in self._stamps)
         self._forks_us = {each.kind: each.after_us for each in roots}  # the last in both pasts
@@ -138,14 +152,15 @@ class _Judge:
         self._used = set[object]()  # an addition stands in for only one
 
     def quarantines(self) -> Iterator[Due]:
-        """An erased row needs none, and one that is not quarantined needs no lifting."""
+        """Only each key's last state counts. The site repeats an erased key's by itself."""
         lost = self._lost["quarantine"]
         marks = np.array([int(each.name, 16) for each in lost], np.uint64)
         for each, erased in zip(lost, barred(marks, self._ledger.bars, date.max), strict=True):
             own = self._named[_id(each)]
-            done = any(one.lines == each.lines and self._is_new(one, each) for one in own)
-            if not (erased or done):
-                yield Due(each, moot=each.lines == (own[-1].lines if own else LIFTED))
+            if each.lines != (own[-1].lines if own else LIFTED):
+                yield Due(each, by_itself=bool(erased))
+            elif not (own and self._is_new(own[-1], each)):
+                yield Due(each, moot=True)
 
     def readmissions(self) -> Iterator[Due]:
         """Of equal ones only the last is needed, unless rows were saved between them."""
@@ -182,6 +197,10 @@ class _Judge:
         )
         loaded_us = replaced_us = 0  # the repeats of the last load, and the last that replaces
         for each in (each for each in lost if each.time_us >= dropped_us):
+            if each.is_empty and _id(each) in self._were_full and self._has_older_rows(each):
+                yield Due(each, drops=True)
+                kept_us = FOREVER_US
+                continue
             after_us = 0
             if each.kind == "load" and not each.full_since_us:
                 after_us = replaced_us if each.op == "add" else loaded_us
@@ -192,7 +211,7 @@ class _Judge:
             if repeat:
                 self._used |= {repeat.identity} if repeat.op == "add" else set()
             elif self._is_moot(each):
-                yield Due(each, moot=True)
+                yield from [Due(each, moot=True)] * each.is_empty
             else:
                 tried = next(reversed(self._named[_id(each)]), None)
                 tried = tried if tried and self._is_new(tried, each) else None
@@ -224,8 +243,8 @@ class _Judge:
         return iter(gaps.values())
 
     def _candidates(self, lost: Change) -> list[Change]:
-        others = self._others[lost.kind, lost.lines]
-        return sorted([*self._named[_id(lost)], *others], key=by_time)
+        same_id = self._named[_id(lost)] if lost.name else self._unnamed[lost.day]
+        return sorted([*same_id, *self._others[lost.kind, lost.lines]], key=by_time)
 
     def _is_new(self, own: Change, lost: Change) -> bool:
         """Whether it is no part of the past that the lost change followed."""
@@ -245,13 +264,30 @@ class _Judge:
             return self._left_out.is_alike(own, lost)
         if (_id(own), own.lines) in self._lost_lines:  # those that the lost one corrected
             return False
-        is_purged = (own.op, own.day) == (lost.op, lost.day) and own.users < lost.users
-        return own.corrects or (is_purged and lost.users - own.users <= self._erased)
+        was_corrected = own.corrects and own.time_us <= self._replays_us  # before any replay
+        return was_corrected or self._is_purged(own, lost)
+
+    def _is_purged(self, own: Change, lost: Change) -> bool:
+        """Whether it may have the lost one's lines, less those of erased users."""
+        forms = {(each.op, each.day, each.as_of) for each in (own, lost)}
+        return len(forms) == 1 and 0 < lost.users - own.users <= lost.erased_users + self._erased
 
     def _is_moot(self, lost: Change) -> bool:
-        """Whether it only took back lines that the site does not have."""
-        has_lines = any(not own.is_empty for own in self._named[_id(lost)])
-        return lost.is_empty and not (lost.full_since_us or has_lines)
+        """Whether it only took back lines that the site lacks, or is a history's purged day."""
+        if lost.full_since_us or any(not own.is_empty for own in self._named[_id(lost)]):
+            return False
+        if lost.is_empty or not (lost.history and lost.users <= lost.erased_users + self._erased):
+            return lost.is_empty
+        history = lost.name.rpartition("@")[0]
+        days = (own for own in self._own if own.history and own.name.startswith(f"{history}@"))
+        return any(self._is_new(own, lost) for own in days)
+
+    def _has_older_rows(self, lost: Change) -> bool:
+        """In its day. Taking a full load back brings none of those back that it had dropped."""
+        since_us, writers = min(lost.time_us, self._site.back_us), self._ledger.writers_of(lost.day)
+        parts = (part for part in self._ledger.segments.values() if part.day == lost.day)
+        counts = max(1, writers.full_since_us) <= min(since_us, writers.last_us)
+        return counts and any(part.first_us <= since_us for part in parts)
 
     def _is_exported(self, lost: Change, exports: Iterable[Change]) -> bool:
         """Whether a full load of new lines came after it. Replaced machines outlive a restore."""
