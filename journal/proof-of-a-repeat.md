@@ -14,10 +14,10 @@ A note is settled by a change with the same effect, or by the admin's waiver. Un
 
 | question | options | why |
 | --- | --- | --- |
-| Other lines under the old id | Always, never, or **only a correction, or files with fewer users, by at most the number of erased keys** | "Always" let a wrong file pass. "Never" would refuse an operator who has purged erased users from old exports, as many must. This is the one case that is no proof: the fingerprint of the purged lines cannot be worked out. |
+| Other lines under the old id | Always, never, or **only files with fewer users, by at most the number of keys that were erased since** | "Always" let a wrong file pass. "Never" would refuse an operator who has purged erased users from old exports, as many must. This is the one case that is no proof: the fingerprint of the purged lines cannot be worked out. |
 | The order of loads | Trust the admin, or **demand it unless both are additions** | A note names no key, so two loads may always share a user. Sending a replacing load again is harmless. |
 | The order of batches | Demand it, or **only against full loads** | Programs send them on many threads, so the admin's records do not have the log's order. No such restore could pass. |
-| Erased users | Compare the counts of rows, or **replay the erasures and readmissions in both orders** | An erasure may be repeated early, which changes the counts and not the rows. And a load that is repeated after a later readmission has the same counts, but brings erased lines back. The counts only acquit where the two orders differ. |
+| Erased users | Compare the counts of rows, or **replay the erasures and readmissions in both orders** | An erasure may be repeated early, which changes the counts and not the rows. And a load that is repeated after a later readmission has the same counts, but brings erased lines back. The counts only acquit where one order bars more keys than the other. |
 | When a new export covers a change | After the loss began, only after the note arrived, or **also if it is later by both sites' median clocks** | The first was the bug. The second would ask for a load that replaced machines took before the export, whose repeat would undo newer rows. |
 | Comparing the rows themselves | Rejected | A digest of all rows would have to read the old row at every replacement. |
 
@@ -49,6 +49,19 @@ Settled changes used to be told as whole notes. They are now three or four numbe
 
 It also found two older bugs. The lists of erasures from witnesses and backups were merged by their stamps, so after a wrong clock a readmission could follow an erasure that it had preceded. A note now keeps the place that the longest list gives it.
 And if a later backup had been made under a leader whose clock was ahead, the first backup after the resumption took it for a forgotten one, and opened another loss. A restore now records the later backups that it has read.
+
+## What a second test of restores found
+
+An independent test of the first version showed six more ways on real nodes.
+
+| what passed, or was refused for ever | now |
+| --- | --- |
+| A full load was taken back, and the rows that it had dropped came back with the backup. | The empty correction is asked for while its day has older rows. |
+| Any correction passed for a lost load, and `nightly` always corrects. | Only one from before the loss was found does. |
+| A load was repeated before an erasure that it had followed, with equal counts. | Counts excuse no erasure that follows only one of the two. |
+| A purged full load without an id, or the backup's own export, passed for a new export. | The first is a repeat, and the second is nothing. |
+| A quarantine's repeat passed though it was lifted again. | Only each key's last state counts. The site repeats that of an erased key by itself, since she may be readmitted. |
+| A batch whose only user was purged could not be repeated. | An empty batch or load under its id counts. |
 
 ## Cost
 
