@@ -675,6 +675,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Private tests passed or failed with the CPU](bug-tests-followed-the-cpu.md)
 - [Nodes that first started together each compiled every kernel](bug-nodes-compiled-the-same-kernels.md)
 - [A repeated readmission stated a day that no longer held](bug-a-repeated-readmission-s-day.md)
+- [Nodes logged an exception that no task retrieved](bug-an-exception-that-no-task-retrieved.md)
 - [A new authority locked running clients out](bug-clients-kept-old-profiles.md)
 - [One erasure filled disks that were a third empty](bug-erasure-filled-the-disks.md)
 - [One expired node was blamed on the admin's profile](bug-one-expired-node.md)

@@ -8,6 +8,8 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Itera
 from time import monotonic, thread_time
 from typing import Any, TypeVar, cast
 
+from farspan.errors import FarspanError
+
 T = TypeVar("T")
 U = TypeVar("U")
 
@@ -81,6 +83,21 @@ async def race(*contenders: Awaitable[object]) -> None:
         await asyncio.gather(*tasks, return_exceptions=True)
     for task in done:
         task.result()
+
+
+async def shielded(work: Awaitable[T]) -> T:
+    """It goes on if the caller leaves. A refusal is then dropped, since a retry meets it again."""
+
+    def note_failure(done: asyncio.Future[T]) -> None:
+        if not done.cancelled() and not isinstance(error := done.exception(), FarspanError | None):
+            logger.error("work that outlived its caller failed", exc_info=error)
+
+    task = asyncio.ensure_future(work)
+    try:
+        return await asyncio.shield(task)
+    except asyncio.CancelledError:
+        task.add_done_callback(note_failure)
+        raise
 
 
 async def wait_at_most(work: Awaitable[object], timeout_s: float | None) -> None:

@@ -9,6 +9,7 @@ from typing import Any
 
 from msgspec.structs import asdict, replace
 
+from farspan.concurrency import shielded
 from farspan.errors import BadInput, Conflict, Unavailable
 from farspan.failpoints import failpoint
 from farspan.rows.api import (
@@ -148,7 +149,7 @@ class Loads:
     async def commit(self, dataset: str, load_id: str, ticket: str) -> Load:
         """The last check of a large load may outlast a request. The retry then finds its result."""
         async with self._refusing(dataset, ticket):
-            return await asyncio.shield(self._commit(dataset, load_id, ticket))
+            return await shielded(self._commit(dataset, load_id, ticket))
 
     async def _commit(self, dataset: str, load_id: str, ticket: str) -> Load:
         for _ in range(ATTEMPTS):
