@@ -6,10 +6,12 @@ import pytest
 
 from farspan.client import nights
 from farspan.client.jobs import JobsClient
+from farspan.client.loading import ingest
 from farspan.client.nights import NightRun
 from farspan.errors import Refused
 from farspan.jobs.api import JobRequest, Night
 from farspan.jobs.nights import LONGEST_NAME, name_of
+from tests.inputs.site import table
 from tests.jobs.stage import SITES, on_stage
 from tests.jobs.test_absence import consent, latest_at, run_without
 from tests.support.site import eventually
@@ -84,6 +86,18 @@ async def test_an_old_night_takes_no_site_out_of_a_later_one(stage):
 
 
 @on_stage()
+async def test_a_backfilled_date_takes_no_site_out_of_the_newest_version(stage):
+    await allow_absence(stage, "c")
+    for label in "2099-01-01", "2027-01-05":
+        for site in SITES:
+            await stage.rows[site].seal("d", label)
+        await stage.commit(label, wait_for_seal=label)
+    with pytest.raises(Refused, match="already has the night 2027-01-05"):
+        await stage.submit(without=("c",), wait_for_seal="2027-01-04")
+    await stage.submit(without=("c",), wait_for_seal="2027-01-06")
+
+
+@on_stage()
 async def test_a_night_that_is_rolled_back_may_be_computed_without_a_site(stage):
     await allow_absence(stage, "c")
     await stage.commit("before")
@@ -153,10 +167,62 @@ async def test_a_longer_deadline_outlasts_another_scheduler_s_job(stage, min_sit
     await stage.jobs["a"].wait_declared("m")
     await seal(stage, "ab")
     await stage.submit("m-mon", wait_for_seal="mon", deadline_s=3)
-    patient = night(stage, "b")
-    await eventually(lambda: stage.table("b").find("m-mon.2") or patient.done())
+    patient = night(stage, "b", notes=(notes := []))
+    await eventually(lambda: "waiting for site c" in "".join(notes) or patient.done())
     await seal(stage, "c")
     assert (await patient).job == "m-mon.2"
+
+
+@pytest.mark.parametrize(("min_sites", "next_deadline_s"), [(None, 12), (2, 3600)])
+@on_stage()
+async def test_a_job_that_a_late_site_has_cost_its_time_is_followed_by_another(
+    stage, min_sites, next_deadline_s
+):
+    await stage.jobs["a"].set_limits("m", min_sites=min_sites)
+    await seal(stage, "ab")
+    reached, go = stage.script.gate("b", "end")
+    first = night(stage, "a", 12)
+    await eventually(lambda: stage.table("a").find("m-mon"))
+    while not (await stage.jobs["a"].status("m-mon", 1)).holdups:
+        pass
+    await stage.jobs["a"].status("m-mon", 1)
+    await seal(stage, "c")
+    await reached.wait()
+    await eventually(lambda: stage.table("a").find("m-mon.2") or first.done())
+    go.set()
+    assert ((await first).job, (await first).request.deadline_s) == ("m-mon.2", next_deadline_s)
+
+
+@on_stage()
+async def test_a_late_site_waits_for_another_that_is_down_just_then(stage):
+    await allow_absence(stage, "c")
+    await seal(stage, "ab")
+    await night(stage, "a", 1)
+    await eventually(lambda: stage.table("c").find("m-mon-partial"))
+    await stage.stop("b")
+    await seal(stage, "c")
+    late = night(stage, "c")
+    await eventually(lambda: stage.table("c").undecided() or late.done())
+    await stage.start("b")
+    assert (await late).request.without == ()
+
+
+@on_stage()
+async def test_only_a_new_load_of_the_night_outdates_a_waiting_job_for_other_sites(stage):
+    async def job_for(site):
+        return (await stage.jobs[site].night(Night(JobRequest(model="m", wait_for_seal="mon")))).job
+
+    await seal(stage, "ab")
+    assert await job_for("a") == "m-mon"
+    await eventually(lambda: all(stage.services(s).rows.store.state.pins for s in "ab"))
+    await stage.put("a", "routine")
+    assert await job_for("b") == "m-mon"
+    with stage.cluster["b"].connect() as link:
+        await asyncio.to_thread(ingest, link, "d", table([("ann", 1, 1)]), load_id="x", seal="mon")
+    assert await job_for("c") == "m-mon.2"
+    await eventually(lambda: "m-mon.2" in stage.services("a").rows.store.state.pins)
+    await stage.put("a", "another")
+    assert await job_for("a") == "m-mon.3"
 
 
 def test_every_model_and_night_has_names_of_its_own_for_its_jobs():
