@@ -16,16 +16,16 @@ These are the peaks of a tall job's cache, in bytes for each row and direction, 
 | option | verdict |
 | --- | --- |
 | Refuse by the expected need | Its part for the columns is up to three times too high where most items are rare, and no plan knows that. |
-| **Count the rows' part in full, and the columns' at its least** | Chosen, with the three rules below for whatever it lets through. |
+| Count the rows' part in full, and the columns' at its least | Built, and taken back. A job with few items in use takes half of that or less, and no plan knows those either. An independent test had two such jobs refused, which no option overrides. |
+| **Refuse only by a true lower bound, and make a job that outgrows the disks harmless** | Chosen. |
 
 **Fix.**
 
-- The least need has 40 bytes for each row and direction in a small private cold job, and 20 in any other private job. An open one has half of that.
 - Scratch files leave an eighth of their own size free, up to 1 GiB.
 - A node deletes its jobs' files when a write finds no room, or when others have taken half of that eighth. It then takes no work for 20 s.
 - A job that has filled every node's disk gets one more try with all nodes at once, since moved work may have filled them in turn. If it fills them all again, it is refused.
 
-**Cost.** A private job of which nearly no item is published has few directions, and may be refused though it would fit.
+**Still open.** Such a job spends its budget before it is refused. A job could check again once it has counted the items in use, before its rounds.
 
 An independent test also found that one full disk had jobs refused under `copies = 3`, because the plan tried only sets of three nodes. It now tries sets of two.
 

@@ -94,13 +94,12 @@ def test_three_copies_do_not_need_room_on_three_nodes():
     assert footprint(demand(8_000_000, 200), SHARE, rooms, private=False, copies=3).fits
 
 
-@pytest.mark.parametrize("private", [False, True])
-def test_a_tall_job_that_needs_several_times_the_free_disk_is_refused(private):
-    def need(free_bytes):
-        rooms = [Room(1, 400 * 2**20, TB, free_bytes)] * 3
-        return footprint(demand(2000, 32), Size(3_000_000, 18_000_000, 0), rooms, private)
+def test_the_least_memory_has_no_sum_of_peaks_that_come_at_different_times():
+    def need(rows):
+        rooms = [Room(1, GIB, TB, TB)] * 3
+        return footprint(demand(20_000, 200), Size(rows, 10 * rows, 0), rooms, False)
 
-    assert "of free disk space" in need(need(TB).disk_bytes // 2).lack
+    assert need(500_000).least_budget_bytes < 1.1 * need(5000).least_budget_bytes
 
 
 def modelled_and_cached(monkeypatch, recipe, values, value_bytes, policy):
@@ -164,8 +163,9 @@ def test_a_site_stores_as_many_messages_as_the_traffic_suggests(sites):
     [
         (Recipe(6000, 200_000, 20, sites=2), 1, "private"),
         (Recipe(100_000, 40, 5, "equal", sites=2, values="real", tastes=10), 4, "open"),
+        (Recipe(100_000, 24, 5, "equal", sites=2, tastes=10), 1, "private"),
     ],
-    ids=["rare items", "few items"],
+    ids=["rare items", "few items", "few private items"],
 )
 def test_a_job_that_skips_most_work_is_not_refused_for_it(monkeypatch, recipe, value_bytes, policy):
     for need, peak_bytes in modelled_and_cached(monkeypatch, recipe, "raw", value_bytes, policy):

@@ -62,9 +62,10 @@ _PRIVATE_DENSE = _Dense(56, 20), _Dense(20, 10)
 _PRIVATE_RARE_DENSE = _Dense(56, 12), _Dense(20, 9)  # its rounds leave out the rare items
 _SEARCH_DENSE = _Dense(12, 1)  # for each of a private night's random directions
 _COMMON_PICKS = 100  # for each item, below which many are rare
-# At least, for each row and direction: in a small cold job that picks its rounds, and otherwise.
-_LEAST_OPEN_ROW_BYTES, _LEAST_PRIVATE_ROW_BYTES = (20, 10), (40, 20)
-_FEW_COLUMNS = 4  # for each direction. With no more, an open job makes no passes.
+# For each component. An open job with few items in use makes no passes, and a private one may leave
+# nearly all items out of them.
+_LEAST_OPEN_DENSE = _Dense(4, 4)
+_LEAST_PRIVATE_DENSE = _Dense(12, 0)
 _LEAST_SHARE = 0.8  # of the entries that a rounded sample has shown
 
 
@@ -106,7 +107,8 @@ def _tightest(
     searched = min(job.columns, SEARCHED) * (private and job.warm)
     dense_bytes += _SEARCH_DENSE.bytes(size.rows, job.columns, searched)
     usual_bytes = tile_bytes + _tally_bytes(layout, size, job.weighting) + dense_bytes
-    least_dense_bytes = _least_dense_bytes(job, layout, size.rows, private)
+    least_dense = _LEAST_PRIVATE_DENSE if private else _LEAST_OPEN_DENSE
+    least_dense_bytes = least_dense.bytes(size.rows, job.columns, job.k)
     least_cached_bytes = int(_LEAST_SHARE * (tile_bytes + least_dense_bytes))
     real = size.value_bytes == FLOAT_BYTES
     build_bytes = BUILD_BYTES_PER_ENTRY if real else _BUILD_BYTES_OF_COUNTS
@@ -144,17 +146,6 @@ def _tightest(
         return own.fits, own.free_disk_bytes - own.disk_bytes
 
     return min(map(of_node, rooms), key=margin)
-
-
-def _least_dense_bytes(job: Demand, layout: Layout, rows: int, private: bool) -> int:
-    """Every row has scores in every round. But a private job may leave nearly all items out."""
-    is_brief = job.warm or job.settings.rounds is not None or not layout.small
-    width = min(job.columns, layout.width)
-    if private:
-        return _LEAST_PRIVATE_ROW_BYTES[is_brief] * rows * width
-    if job.columns <= _FEW_COLUMNS * width or layout.textbook:
-        return FLOAT_BYTES * job.k * (rows + job.columns)
-    return _LEAST_OPEN_ROW_BYTES[is_brief] * rows * width + FLOAT_BYTES * job.k * job.columns
 
 
 def _needed_and_decoded(
