@@ -29,11 +29,17 @@ Peaks are in MiB, for a cold job and for the night after it.
 | `wide` | 8M columns, half the limit | 1,622 | 1,338, 1,473 |
 | `wide_weighted` | 16M columns | 2,904 | 2,580, 2,722 |
 | `large_k` | k = 614 | 4,096 | 2,712 |
-| `tightest` | 250,000 rows, k = 200 | 433 | 347, 342 |
+| `tightest` | 250,000 rows, k = 200 | 368 | 323, 310 |
+| `tightest` | The same, open, in six rounds | 482 | **627, 635.** The plan had warned, and expected 610. |
 | `tightest` | 4M columns | 793 | 770, 768 |
 | `tightest` | k = 400 | 635 | 602, 566 |
+| `tightest` | k = 1,024, in four rounds | 2,704 | 2,299. The night was stopped. |
 
 At k = 400, the cold job first took 715 MiB. `denoise.ritz` had about ten matrices of the basis's size alive at once, and now works in place.
+
+With `--kill`, `erasure`, `commit`, `tall` and `wide` were right at a tenth of their sizes. The other cases have not run with it, and `widest` has not run at all.
+
+The least budget is only a bound for refusing. An open job of few rounds took 485 MiB where one of many took 635, and a plan cannot tell them apart. So it refuses by the first, and warns by the second.
 
 ## In CI
 

@@ -24,6 +24,7 @@ These are the peaks of a tall job's cache, in bytes for each row and direction, 
 - Scratch files leave an eighth of their own size free, up to 1 GiB.
 - A node deletes its jobs' files when a write finds no room, or when others have taken half of that eighth. It then takes no work for 20 s.
 - A job that has filled every node's disk gets one more try with all nodes at once, since moved work may have filled them in turn. If it fills them all again, it is refused.
+- A disk does not count for that if other files have taken a quarter of the job's room. At first it did, and another program's files had a job refused for good.
 
 **Still open.** Such a job spends its budget before it is refused. A job could check again once it has counted the items in use, before its rounds.
 

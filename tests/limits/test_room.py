@@ -101,6 +101,29 @@ def test_a_job_that_outgrows_every_disk_is_refused_and_keeps_no_file(tmp_path, m
     asyncio.run(main())
 
 
+def test_a_job_is_not_refused_for_disks_that_others_have_filled(tmp_path, monkeypatch):
+    async def spill(site):
+        for unit in range(16 * (site.node in site.assignment.pace)):
+            await site.keep("large", unit, [np.ones(MIB, np.uint8)])
+
+    async def main():
+        async with two_sites(tmp_path, MIB) as (run, nodes):
+            sizes, gate = (
+                small_disks(monkeypatch, nodes, 1024 * MIB),
+                held_after(monkeypatch, spill),
+            )
+            fitting = asyncio.create_task(asyncio.to_thread(run.fit, BRIEF))
+            await eventually(lambda: all(node.engine.scratch.disk_bytes() for node in nodes))
+            await eventually(lambda: all(node.engine._most_room_bytes for node in nodes))
+            sizes[0] = 12 * MIB
+            await asyncio.wait([fitting], timeout=6 * scratch.REST_S)
+            sizes[0] = 1024 * MIB
+            gate.set()
+            assert (await fitting).manifest.solution.rows == 30_000
+
+    asyncio.run(main())
+
+
 def test_a_waiting_job_gives_its_files_back_when_loads_need_the_room(tmp_path, monkeypatch):
     async def spill(site):
         if sizes[0] > 16 * MIB:

@@ -114,7 +114,8 @@ def _tightest(
     build_bytes = BUILD_BYTES_PER_ENTRY if real else _BUILD_BYTES_OF_COUNTS
     shards = shard_count(size.rows, int(size.entries / _LEAST_SHARE), job.columns)  # at most
     shard_bytes = build_bytes * least.entries // shards
-    fixed_bytes = least_bytes(shape, shard_bytes)
+    least_memory_bytes = least_bytes(shape, shard_bytes)
+    fixed_bytes = least_memory_bytes + min(shape.solver_bytes, shape.scores_bytes)  # if both peak
     needed_bytes, decoded_bytes = _needed_and_decoded(job, layout, size, private, dense_bytes)
     entry_bytes = usual_bytes - dense_bytes
     least_version_bytes = copies * _LOADING_BYTES * job.columns * job.k // len(rooms)
@@ -132,7 +133,7 @@ def _tightest(
         return Footprint(
             memory_bytes=max(memory_bytes, fixed_bytes),
             least_budget_bytes=least_budget_bytes(shape, shard_bytes, room.budget_bytes),
-            least_memory_bytes=fixed_bytes,
+            least_memory_bytes=least_memory_bytes,
             budget_bytes=room.budget_bytes,
             machine_bytes=room.machine_bytes,
             spill_bytes=spill_bytes,

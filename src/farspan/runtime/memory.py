@@ -100,7 +100,7 @@ def spared_bytes(files_bytes: int) -> int:
 def least_bytes(job: Shape, shard_bytes: int) -> int:
     """A node's memory with one task at a time and nothing cached, whatever its budget.
 
-    The solver's matrices peak between the passes, in which the tasks on scores run.
+    A job of few rounds has only small matrices while its tasks on scores run.
     """
     task_bytes = max(_WORK_SHARES * _STRIP_TASK_ARRAYS * job.strip_bytes, shard_bytes)
     peak_bytes = max(job.solver_bytes + task_bytes, job.scores_bytes)

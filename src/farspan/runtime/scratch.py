@@ -378,6 +378,10 @@ class Scratch:
         """Of all values' files."""
         return self._disk_bytes
 
+    def room_bytes(self) -> int:
+        """What its files take of their disk, and what is free."""
+        return self._disk_bytes + self.files.disk()[1]
+
     def is_in_the_way(self) -> bool:
         """Whether its files have filled their disk, or others have taken half of what they left."""
         ran_out, self._ran_out = self._ran_out, False

@@ -53,6 +53,7 @@ from farspan.versions.service import VersionService
 
 _SETTLE_S = 5.0
 _DISK_LOOK_S = 0.5
+_OWN_ROOM_SHARE = 0.75
 _FIRST_COLLECTION_S, _COLLECTIONS = 0.05, 10  # each waits twice as long
 _TRIM_EVERY_S, _TRIM_SHARE = 0.2, 0.9  # of the memory budget
 
@@ -94,6 +95,7 @@ class Engine:
         self._worked = WeakKeyDictionary[NodeSite, Shape]()
         self._uncollected: list[Shape] = []  # of ended jobs, whose matrices lie in reference cycles
         self._outgrown = Counter[str]()
+        self._most_room_bytes = Counter[str]()  # for scratch files, since each job began
         host.rpc.serve(OUTGROWN, self._times_outgrown)
         host.rpc.serve(OPEN, self._open)
         host.rpc.serve(CALL, self._serve)
@@ -156,7 +158,9 @@ class Engine:
 
     def keep_only(self, jobs: Collection[str]) -> None:
         """Forget all other jobs."""
-        self._outgrown = Counter({job: n for job, n in self._outgrown.items() if job in jobs})
+        for of_jobs in self._outgrown, self._most_room_bytes:
+            for job in of_jobs.keys() - set(jobs):
+                del of_jobs[job]
         if ended := self._sites.keys() - set(jobs):
             self._close(ended)
             self._host.spawn(self._clean_up())
@@ -303,15 +307,23 @@ class Engine:
                     await self.scratch.on_thread(self.scratch.shrink, self._kept_bytes)
 
     async def _spare_disk(self) -> NoReturn:
-        """A job that has no room to go on gives its files back, so that the site takes rows."""
+        """A job that has no room to go on gives its files back, so that the site takes rows.
+
+        It has outgrown the disk only if other files have not taken much of the room that it had.
+        """
         scratch = self.scratch
         while True:
             await asyncio.sleep(_DISK_LOOK_S)
-            is_short = self.is_busy() and await self._host.io(scratch.is_in_the_way)
+            if not self.is_busy():
+                continue
+            room_bytes, most = await self._host.io(scratch.room_bytes), self._most_room_bytes
+            most |= Counter(dict.fromkeys(self._sites, room_bytes))
+            is_short = await self._host.io(scratch.is_in_the_way)
             if is_short and (jobs := list(filter(scratch.has_files_of, self._sites))):
                 node = self._host.config.node
                 scratch.rest(reason := f"node {node} has no disk space left for job scratch")
-                self._outgrown[jobs[0]] += len(jobs) == 1
+                is_alone = len(jobs) == 1 and room_bytes >= _OWN_ROOM_SHARE * most[jobs[0]]
+                self._outgrown[jobs[0]] += is_alone
                 for job in jobs:
                     self._sites[job].close(Unavailable(reason))
                 self._close(jobs)
