@@ -10,10 +10,11 @@ A review of the known issues found three figures that a job had, and either did 
 
 Beside a column such as years, a night committed with 56% missed for a stated 0.02%, because [no noisy count can see one row](unseen-far-rows.md).
 
-- **Fix.** Each site sums exactly what the distance bound took from its rows, in all and outside the components, and tells the others the power of two over each. The first widens the variances' bounds, and the second is a cost.
+- **Fix.** Each site sums exactly what the distance bound took from its rows, and tells the others the power of two over it, which widens the variances' bounds. If any site has lost a notable amount, all do the same for the parts inside and outside the components.
+  The cost is what exact PCA would gain if all such rows were alike. A first rule priced the whole outside part, and an independent test had five unrelated heavy users refused at 4% for a true 0.03%.
   A site under a hundredth of the weakest component's value sends 0.
 - **Why not a refusal at the site,** which needs no message? A job that accepts any cost would then state a false one, and the same job with a higher limit would not repeat its bits.
-- **Cost.** The two numbers are outside the guarantee, and show about how far out one row lies. So a job under an `epsilon` keeps the noisy count, and counts what that cannot rule out as unseen. It is then nearly always refused until the column is centred.
+- **Cost.** The three numbers are outside the guarantee, and show about how far out one row lies. So a job under an `epsilon` keeps the noisy count, and counts what that cannot rule out as unseen. It is then nearly always refused until the column is centred.
   Without an `epsilon`, a night saves the 0.08 to 0.26 of exposure that it spent on counts.
 - The night whose means left their bound was of a table in which 30 rows go blank. Those are far rows, which a night could overlook, and it now states no `mean_noise`. That is by reading, since the failing draw is gone.
 

@@ -29,6 +29,14 @@ All of the finder's scripts now pass on real nodes, in one run each.
 - **A pass's caps follow the items' weights,** and so do the variances that the search subtracts. Otherwise the rarest items set the noise of all lines.
 - **A night's second count** compared rises with falls under the variance that the rises themselves make. It missed 60 new items of 80 rows in about half of our draws. It now takes the variance that chance gives.
 
+## Many items that are each too faint
+
+A second independent test then gave 3,000 users 10 each of 1,000 new items. Each had 30 rows, at a noise of 23, so none got a line. The look's bound held, but those rows' own squares blur their direction on 24 probes. The night missed 9% and stated 0.18%.
+
+Together such items are plain: the sum of their counts' squares over that of their counts is the count of a usual entry's item. If a second count would give such an item a line, the night makes one.
+If it cannot pay, the direction that they would have if the same rows shared them counts as unseen. Both tests are in tests/privacy/test_counts.py.
+A far larger tail of rarer items dilutes that figure, and then still hides such a community. That is by calculation.
+
 ## Costs
 
 - Where the values differ and no weight needs counts, a job sends one more sum over the items. A night's count takes a fifth of its usual exposure, and the masses a tenth where they had a fifth. So its means have 1.4 times the noise, and its rounds a sixth less exposure.

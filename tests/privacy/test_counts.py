@@ -13,6 +13,7 @@ from farspan.sim.inprocess import fit
 from farspan.specs import SolverSettings, Weighting
 from farspan.weighting import counts_of
 from tests.privacy import rows
+from tests.privacy.judge import NOTHING_SPARE
 from tests.privacy.rows import baskets, private, random, split, widened, without
 
 POWERS = {"weighting": Weighting(values="log1p", row_power=0.5, item_power=0.5)}
@@ -106,3 +107,19 @@ def test_a_night_follows_the_items_of_a_parent_that_kept_no_counts(how):
         without(sites, gone), 7, first._replace(spares=spares, solution=solution), **how
     )
     assert not night.reliability[gone].any() and np.delete(night.reliability, gone).all()
+
+
+def with_community():
+    """Each of its 1,000 items has 30 rows, which is little over a night's noise."""
+    own = random(2).random((3000, 1000)).argsort(axis=1, kind="stable") < 10
+    return split(sp.block_diag([baskets(), sp.csr_array(own, dtype="f4")], "csr"))
+
+
+def test_a_night_counts_again_for_many_items_that_are_faint_one_by_one():
+    night = private(with_community(), 7, weighted_parent(), **POWERS)
+    assert night.reliability[ITEMS:].astype(bool).mean() > 0.9 and share_on_new_items(night) > 0.5
+
+
+def test_one_that_cannot_afford_that_counts_their_direction_as_unseen():
+    night = private(with_community(), 7, weighted_parent(), allowance=NOTHING_SPARE, **POWERS)
+    assert night.solution.quality.privacy_cost > 0.02

@@ -1,7 +1,10 @@
 """A dear job is refused for little, and each remedy that its refusal names works."""
 
+from functools import partial
+
 import numpy as np
 import pytest
+import scipy.sparse as sp
 
 from farspan.algorithm.privacy.sums import Sums
 from farspan.config import EXPOSURE_LIMIT
@@ -122,3 +125,11 @@ def test_by_default_not_even_a_small_variance_is_published_without_a_bound():
 def test_a_bound_on_the_variances_is_stated_however_wide():
     version = Trial(0)(rows.beside_incomes(0), 4)
     assert version.quality.variance_error > 1 > version.variance_error
+
+
+def test_a_few_unlike_far_rows_cost_little():
+    x = rows.baskets(600, rows=60_000)
+    heavy = sp.csr_array(3.0 * (rows.random(0).random((5, 600)) < 0.1))
+    trial, years = Trial(0), partial(rows.with_years, first=2000, last=2002)
+    night = trial(rows.split(years(sp.vstack([x, heavy]))), 4, trial(rows.split(years(x)), 4))
+    assert night.solution.privacy.has_far_rows and night.missed < 0.002 and night.cost < 0.02

@@ -19,6 +19,8 @@ from farspan.specs import Weighting
 from farspan.weighting import inverse_frequency
 
 CLEAR = 4.5  # deviations
+FAINT = 0.08  # rows for each direction, under which no line of a large job rises above its noise
+_ROUNDED = 1.02  # the most that rounding takes the noise's variance over the stated one
 _SHARES = (0.06, math.inf), (0.2, 0.02)  # as `Outlet.share` takes them: a first job's, a night's
 # The most that a first job's start plans for, so that a forecast spends little; and of what is left
 _BEFORE_FORECAST, _ONE_OF_THOSE = 0.11, 0.6
@@ -74,6 +76,7 @@ class Counts(NamedTuple):
     stated: Array  # whether it keeps its parent's line
     anew: Array  # whether all that earlier jobs knew of it is void
     present: Array  # false if it has just left
+    settled: float  # the fewest rows for which a second count would give an item its line
 
 
 class Release(NamedTuple):
@@ -136,13 +139,16 @@ async def followed(
     odds = await compute(_odds, own := await compute(in_rows, seen), old)
     more = min(_RECOUNT_SHARE * (outlet.most - outlet.usual), _MOST_RECOUNT)
     may_recount = warm and more > 2 * first.exposure
-    if may_recount and await compute(_needs_recount, own, old, odds, more / first.exposure):
-        del own
+    settled = CLEAR * own.noise * math.sqrt(first.exposure / _MOST_RECOUNT)
+    settled = max(settled, FAINT * job.layout.m * (not job.layout.small))
+    known = own, old, odds, more / first.exposure, settled
+    if may_recount and await compute(_needs_recount, *known):
+        del own, known
         again = await released(outlet, job, first._replace(exposure=more))
         seen = await compute(seen.joined, await again())
         odds = await compute(_odds, own := await compute(in_rows, seen), old)
         outlet.usual += more
-    return await compute(_counts, own, old, odds, warm), seen
+    return await compute(_counts, own, old, odds, warm, settled), seen
 
 
 @banded
@@ -156,6 +162,18 @@ def idf(counts: Counts, rows: int, weighting: Weighting) -> Array:
     floor = counts.noise if weighting.powers[1] else counts.doubts
     near = counts.rows.clip(counts.tonight - lag, counts.tonight + lag)
     return inverse_frequency(np.maximum(near, floor).clip(0, rows), rows)
+
+
+def usual_count(seen: Array, noise: float) -> float:
+    """The least that a usual entry's item has, among items that are too faint to show one by one.
+
+    That is the sum of their counts' squares over that of their counts, or 0 if noise hides either.
+    """
+    total, size = float(seen.sum()), len(seen)
+    if total <= CLEAR * noise * math.sqrt(size):
+        return 0.0
+    chance = noise * noise * (_ROUNDED * size + _LIKELY * math.sqrt(2 * size))
+    return max(float(np.square(seen).sum()) - chance, 0) / total
 
 
 def variances(old: Array, doubts: Array | float, noise: float, usual_value: float = 1) -> Array:
@@ -235,7 +253,7 @@ def _odds(seen: Seen, old: Earlier) -> Array:
     return odds
 
 
-def _needs_recount(seen: Seen, old: Earlier, odds: Array, times: float) -> bool:
+def _needs_recount(seen: Seen, old: Earlier, odds: Array, times: float, settled: float) -> bool:
     """With so many `times` the exposure. Items that even that would not settle have no say."""
     telling = old.stated & (old.rows > CLEAR * seen.noise / math.sqrt(times))
     has_leavers = (telling & (odds > 1)).sum() > _WORTH[0] + _WORTH[1] * telling.sum()
@@ -245,7 +263,9 @@ def _needs_recount(seen: Seen, old: Earlier, odds: Array, times: float) -> bool:
     count, before, now = (np.bincount(octaves - octaves.min(initial=0), each) for each in sums)
     has_fall = (now < _DRIFT * before) & (before < CLEAR * seen.noise * count)  # of faint items
     has_fall &= (count > _WORTH[0]) & (before - now > _TOGETHER * seen.noise * np.sqrt(count))
-    return bool(has_leavers or has_fall.any() or _has_risers(seen, old))
+    hidden = usual_count(seen.mass[~old.stated], seen.noise)
+    is_hiding = hidden > max(settled, CLEAR * seen.noise / math.sqrt(times))
+    return bool(has_leavers or has_fall.any() or is_hiding or _has_risers(seen, old))
 
 
 def _has_risers(seen: Seen, old: Earlier) -> bool:
@@ -258,7 +278,7 @@ def _has_risers(seen: Seen, old: Earlier) -> bool:
     return bool(rises - falls > CLEAR * math.sqrt(2 * max(falls, _BEYOND_LIKELY * len(moves), 1)))
 
 
-def _counts(seen: Seen, old: Earlier, odds: Array, warm: bool) -> Counts:
+def _counts(seen: Seen, old: Earlier, odds: Array, warm: bool, settled: float) -> Counts:
     """It changes the `odds`."""
 
     @banded
@@ -274,4 +294,4 @@ def _counts(seen: Seen, old: Earlier, odds: Array, warm: bool) -> Counts:
     rows, held, doubts = moved(now, old, gains(now, old.rows, old.noise, noise), anew, present)
     odds[anew & (odds != 0)] *= 0  # most pages of zeros have taken no memory yet
     stated = old.stated & ~anew
-    return Counts(rows, held, doubts, now, noise, seen.blur, odds, stated, anew, present)
+    return Counts(rows, held, doubts, now, noise, seen.blur, odds, stated, anew, present, settled)

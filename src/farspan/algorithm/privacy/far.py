@@ -7,7 +7,6 @@ counts as unseen. journal/unseen-far-rows.md has the options.
 """
 
 import math
-from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -37,13 +36,15 @@ class FarRows(NamedTuple):
     possible_cost: float = 0.0
 
 
-async def far_rows(snapshot: BoundedSnapshot, strips: Strips, w: Block, values: Array) -> FarRows:
-    """Exact PCA gains from their squares outside the components `w`.
+async def far_rows(
+    snapshot: BoundedSnapshot, strips: Strips, w: Block, values: Array, level: float
+) -> FarRows:
+    """Exact PCA gains from their squares outside the components `w`, which have those `values`.
 
-    The `values` are those of the components and the spares.
+    A usual direction outside them has the value `level`.
     """
-    k, square, outlet = strips.k, strips.farthest**2, strips.outlet
-    held, weakest = values[:k].sum(), max(values[:k].min(), strips.least_value)
+    square, outlet = strips.farthest**2, strips.outlet
+    held, weakest = values.sum(), max(values.min(), strips.least_value)
 
     def taken(squares: Block, unit: float, most: float) -> Block:
         """From each row, of whose clipped length those are the `squares`."""
@@ -64,13 +65,6 @@ async def far_rows(snapshot: BoundedSnapshot, strips: Strips, w: Block, values: 
         octaves = await outlet.octaves(own)
         return float(least * np.ldexp(1.0, octaves).sum() * octaves.any())
 
-    def outside(along: Array) -> Callable[[int, Array], Array]:
-        def squares(_: int, z: Array) -> Array:
-            inside = np.square(bounded.row_lengths(z + along))[:, None]
-            return np.asarray(((1 - _ROUNDING) * square - inside).clip(0))
-
-        return squares
-
     whole = mapped(1, lambda _, own: own * square, strips.ones())
     if outlet.most_breadth < math.inf:
         seen, possible = await _counted(strips, taken(whole, _NOTABLE * weakest, 1))
@@ -81,9 +75,13 @@ async def far_rows(snapshot: BoundedSnapshot, strips: Strips, w: Block, values: 
     if not (lost := await measured(whole)):
         return FarRows()
     along = await strips.sum(lambda s, w: strips.of(strips.items.mean, s) * strips.scale @ w, w)
-    beside = await measured(mapped(1, outside(along), strips.multiplied(w, True)[1]))
-    # Squares that are small beside the gap under the components only turn those a little.
-    gain = min(beside, lost) * lost / max(weakest - values[k:].max(initial=0), lost)
+    scores = strips.multiplied(w, True)[1]
+    inside = mapped(1, lambda _, z: np.square(bounded.row_lengths(z + along))[:, None], scores)
+    outside = mapped(1, lambda _, own: ((1 - _ROUNDING) * square - own).clip(0), inside)
+    within, beside = await measured(inside), await measured(outside)
+    # At worst all such rows are alike, and lie along the weakest component as far as inside any.
+    half = (weakest + min(within, lost) - level - beside) / 2
+    gain = min(math.sqrt(half * half + min(within, lost) * beside) - half, beside, lost)
     return FarRows(lost, float(gain / (gain + held or 1)))
 
 

@@ -64,6 +64,7 @@ class Found(NamedTuple):
     gain: float  # the share that the last round added
     ceiling: float = 0.0  # on the values outside the spares
     unbounded: float = 0.0  # as in `Variances`
+    level: float = 0.0  # as in `Check`
 
 
 async def begun(strips: Strips, start: Inherited | None) -> Rounds:
@@ -189,9 +190,12 @@ class _Schedule:
         await strips.made(w)
         rounds.basis.drop()
         history = rounds.history if self._fixed is None else rounds.history[-self._fixed - 1 :]
-        costs = last.residuals, last.miss, last.unseen
+        hidden = last.beside(np.zeros(0), strips.hidden).unseen
+        costs = last.residuals, last.miss, max(last.unseen, hidden)
         found = Found(w, values, low, high, *costs, *total, history, rounds.choice.gain)
-        return found._replace(ceiling=rounds.ceiling, unbounded=measured.unbounded)
+        return found._replace(
+            ceiling=rounds.ceiling, unbounded=measured.unbounded, level=last.level
+        )
 
     async def _variances(self, z: Block, exposure: float, likely: Array | None) -> Variances:
         """They are measured more closely while some that matter have no lower bound."""

@@ -52,7 +52,11 @@ async def solve(snapshot: BoundedSnapshot) -> tuple[Rows, Components]:
     with outlet.keeping((outlet.most - outlet.usual) / 2 * counts_far_rows):
         found = _fitted(strips, await schedule.run(rounds, start))
     w = mapped(k, lambda _, own: own[:, :k], found.w)
-    far = await far_rows(snapshot, strips, w, found.values) if centre.any() else FarRows()
+    far = (
+        await far_rows(snapshot, strips, w, found.values[:k], found.level)
+        if centre.any()
+        else FarRows()
+    )
     if start:
         found = _with_parent(found, start.miss)
     cost = quality.costs(found, far)[0]

@@ -13,6 +13,7 @@ from farspan.accountant import FIRST_BREADTH
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.layout import Layout
 from farspan.algorithm.privacy import bounded
+from farspan.algorithm.privacy.counts import FAINT, Counts, usual_count
 from farspan.algorithm.privacy.histograms import histograms
 from farspan.algorithm.privacy.items import Items
 from farspan.algorithm.privacy.release import Outlet
@@ -35,7 +36,6 @@ _SHAPE_SHARES = 0.01, 0.02  # of the usual exposure, in a first job and in a nig
 _SURE = 3  # deviations of its count or mass, from which an item of a large job may cross
 _LIKELY = 2  # deviations
 _LIGHTEST = 1 / 64  # of a usual entry's weight: the least that an item's cap follows
-_FAINT = 0.08  # rows for each direction, under which no line of a large job rises above its noise
 _POPULAR = 0.08, 0.5  # the share of items with larger caps, if lines or if whole rows set the noise
 _BROAD = 0.99  # the quantile of the rows that passes should not scale down for their breadth
 _WEIGHTY = 0.9  # the same of the entries, for which a job may spend more of its epsilon
@@ -76,10 +76,18 @@ def _sizes(items: Items, weights: Array, value: float) -> Array:
 @banded
 def _are_large(items: Items, value: float, directions: int) -> Array:
     """Whether each item's line may rise above the noise of a large job's passes."""
-    counts, faint = items.counts, _FAINT * directions
+    counts, faint = items.counts, FAINT * directions
     least = np.where(counts.stated, faint / 4, np.maximum(_SURE * counts.doubts, faint))
     is_heavy = items.mass >= np.maximum(_SURE * items.doubts, faint * value)
     return np.asarray(is_heavy | (counts.rows >= least))
+
+
+def _hidden(counts: Counts, own: Array, weights: Array) -> float:
+    """The weighted count of a usual one of those items, if a second count would publish such."""
+    rows = usual_count(seen := counts.tonight[own], counts.noise)
+    if rows <= counts.settled:
+        return 0.0
+    return rows * float(np.average(np.square(weights[own]), weights=seen.clip(0)))
 
 
 class Strips:
@@ -128,6 +136,9 @@ class Strips:
         self.spreads, self.scales, self.counts = figures(sizes, weights, crossing, self.published)
         """A count is about the rows that an item's mass is worth, or 0 if it is not published."""
         self.trace = outlet.entries * (survey.usual_value * self.scale) ** 2 or 1.0
+        square = outlet.entries / outlet.rows * (value * self.scale) ** 2  # of a usual row
+        self.hidden = _hidden(counted, ~self.published, weights) * square
+        """The value of a direction on the unpublished items, if the same rows share them all."""
         self.centre_square = float(np.square(items.mean * self.scale).sum())
         self.least_value = 1e-12 * self.trace / job.columns
         self.farthest = survey.row_bound * self.scale
