@@ -255,7 +255,15 @@ class Replays:
         return True
 
     def _back_up(self) -> None:
-        insist("a backup", partial(self._site.backups.back_up, self._store))
+        back_up = partial(self._site.backups.back_up, self._store)
+        try:
+            insist("a backup", back_up)
+        except Conflict:  # a known issue, which tests/known/test_restores.py shows
+            if not (self._skewed and self.tally["snapshot"]):
+                raise
+            self.tally["losses recorded twice"] += 1
+            self._repeat()
+            insist("a backup", back_up)
         print("  backup", flush=True)
 
     # Recovery

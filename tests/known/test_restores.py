@@ -8,6 +8,7 @@ from farspan.jobs.change_memory import BATCHES
 from farspan.jobs.changes import SOURCES
 from tests.backup.conftest import store  # noqa: F401
 from tests.backup.staged import backups, copies_in_log
+from tests.backup.test_fast_clocks import losses_after_the_next_backup
 from tests.jobs.conftest import by_snapshot  # noqa: F401
 from tests.jobs.stage import on_stage
 from tests.jobs.test_closings import begin_without, holders, losses
@@ -105,3 +106,8 @@ async def test_a_trial_restore_stops_no_backup_while_a_site_is_down(stage, store
     with suppress(NotReady):
         await backups(stage, "b").back_up(store)
     assert len(await backups(stage, "b").stored(store)) == 2
+
+
+@known("a restore in place reads no store, and by its time the backup might be of a later loss")
+def test_a_snapshot_from_before_a_backup_under_fast_clocks_is_one_loss(tmp_path):
+    assert all(loss.settlement for loss in losses_after_the_next_backup(tmp_path, True))
