@@ -1,5 +1,7 @@
 """An open bug of holding versions back. See docs/known-issues.md."""
 
+from types import SimpleNamespace
+
 from farspan.sim.chain import Chain
 from farspan.versions.gate import _row_changes
 from tests.known.test_sites import known
@@ -13,4 +15,5 @@ def test_noise_is_not_taken_for_a_change_of_rows():
         Chain(epsilon=4).job([x[night:][:200] for x in pool], 2, ANY_COST).solution
         for night in range(4)
     )
-    assert max(abs(c) for each in later for c in _row_changes(each, first).values()) < 0.05
+    parent = SimpleNamespace(solution=first, absent_rows={})
+    assert max(abs(c) for each in later for c in _row_changes(each, parent).values()) < 0.05
