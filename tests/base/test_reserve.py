@@ -39,7 +39,8 @@ def test_a_job_writes_only_once_the_reserve_is_back(tmp_path, write):
 @pytest.mark.parametrize("write", WRITES.values(), ids=WRITES)
 def test_all_of_a_large_reserve_is_left_alone(tmp_path, monkeypatch, write):
     def usage(_):
-        return SimpleNamespace(free=room_bytes - (tmp_path / "reserve").stat().st_size)
+        free_bytes = room_bytes - (tmp_path / "reserve").stat().st_size
+        return SimpleNamespace(total=room_bytes, free=free_bytes)
 
     reserve = reserve_of(tmp_path)
     room_bytes = reserve.wanted_bytes = 8 * LEAST_RESERVE_BYTES

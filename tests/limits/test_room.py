@@ -248,3 +248,12 @@ def test_a_job_s_progress_expects_the_rounds_of_the_last_like_it(tmp_path, monke
             assert (await asyncio.to_thread(jobs.why, "next")).seconds_left > 0
 
     asyncio.run(main())
+
+
+def test_a_node_knows_its_own_files_in_a_folder_whose_path_has_dots(tmp_path):
+    (tmp_path / "config").mkdir()
+    files = Spill(tmp_path / "config" / ".." / "scratch")
+    own = files.create(named=True)
+    (files.folder / "another's").touch()
+    files.remove_others(files.folder)
+    assert [path.name for path in files.folder.iterdir()] == [own.path.name]

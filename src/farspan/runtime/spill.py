@@ -227,9 +227,9 @@ class Spill:
     def remove_others(self, folder: Path) -> None:
         """Those that this process has not made or taken up, as on a disk that was mounted late."""
         with self._naming:
-            own = {file.path for file in self.named}
+            own = {file.path.name for file in self.named if file.path}  # a folder has many paths
             try:
-                others = [path for path in folder.glob("*") if path not in own and path.is_file()]
+                others = [p for p in folder.glob("*") if p.name not in own and p.is_file()]
                 for path in others:
                     path.unlink(missing_ok=True)
                 if others:
