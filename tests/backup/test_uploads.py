@@ -105,6 +105,7 @@ def test_only_the_site_s_own_uploads_are_aborted_on_every_page(monkeypatch, tmp_
         (404, "NoSuchBucket", BadInput),
         (403, "InvalidObjectState", Forbidden),
         (400, "AuthorizationHeaderMalformed", Forbidden),
+        (400, "NeverSeenBefore", Forbidden),
         (400, "RequestTimeout", Unavailable),
         (429, "NeverSeenBefore", Unavailable),
         (502, "NeverSeenBefore", Unavailable),
