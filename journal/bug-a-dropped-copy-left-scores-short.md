@@ -6,6 +6,6 @@
 
 **Cause.** S3 sends its status before it copies, and Arrow takes an answer that then breaks off for success.
 
-**Fix.** The folder is listed before its markers go.
+**Fix.** The folder is listed, and its description is read back, before its markers go and again after `_SUCCESS`.
 
 **Test.** `tests/scores/test_folder.py`.

@@ -9,6 +9,7 @@
 | With the store's authority in `SSL_CERT_DIR`, unfinished uploads were never aborted. | pyarrow trusts a file and a folder, and botocore takes one file. | botocore gets both, joined in memory. |
 | A control character in any upload's key stopped all aborts. | XML cannot carry it, and botocore asks for encoded keys only in listings of objects. | The listing asks for them, and decodes its own markers. |
 
+A backup tries four times before it calls a refusal lasting. At first it did not, and an independent test failed one with a single `IncompleteBody`.
 Listing the errors that pass is the safer way round: they are few, and follow from the HTTP status.
 
 **Tests.** `tests/backup/test_uploads.py`. Its case that took an unknown error 400 for an outage asserted the bug, and now has the status 429 or 502.

@@ -19,8 +19,11 @@ Drift was 0.75 for the same tastes, and 2.95 when the users fell to a quarter, s
 The first three were rejected by reasoning, and not built.
 
 `aligned_to` measures the unit as the median ratio of its sample's weights, for which saved axes now hold those weights and the version's entries.
-The gate has only two manifests, so it takes the median ratio of the variances. So does `aligned_to` under `--row-norm clip`, where the clipped rows do not follow the weights.
-Rows of unit length always have the unit 1. A change in all variances that the entries can explain is therefore no drift, and `--max-row-change` is the limit that sees it.
+For drift, the job measures it from the weights of the parent's items, and states it as `solution.unit`. Rows that `--row-norm clip` shortens do not follow the weights, so the median ratio of the variances then moves it back towards 1.
+Rows of unit length always have the unit 1.
+
+**Two mistakes,** which an independent test found. The gate first took the unit from the variances alone, within what the entries allow. Junk lines that diluted every row then had a drift of 0.011, for a true 0.75.
+Aligned loadings were also divided by the unit, and so grew with the users. They have none.
 
 These are for 2,000 and 8,000 users of five tastes, before and after the fix. Scores are off by so many deviations, on the worst axis.
 

@@ -320,6 +320,7 @@ class Solution(Struct, frozen=True, kw_only=True):
     spare_variances: list[float] | None = None  # under noise, along the version's first spares
     # The most that the variance along the components may have risen, over the parent's first.
     most_drift: float | None = None
+    unit: float | None = None  # under an item power, an unchanged row's scores over the parent's
     privacy: Privacy | None = None  # None if no site added noise, and in earlier releases
     secure: bool = False  # whether some site's policy was, so that every sum was masked
     lookout: Lookout | None = None  # these two are only set up to release 0.10.0

@@ -12,7 +12,7 @@ from farspan.backup.making import Making
 from farspan.backup.pruning import Pruning
 from farspan.backup.repository import Repository
 from farspan.disk import write_durably
-from farspan.errors import Unavailable
+from farspan.errors import Forbidden, Unavailable
 from tests.backup.staged import backups, wipe
 from tests.backup.test_upkeep import names
 from tests.jobs.stage import on_stage
@@ -117,3 +117,15 @@ async def test_no_file_that_a_later_leader_may_reuse_is_ever_to_be_pruned(
     monkeypatch.setattr(Pruning, "_delete", noting)
     await backups(stage, "b").back_up(store, keep_days=0)
     assert decided and decided.isdisjoint(names(store, "files"))
+
+
+@on_stage()
+async def test_a_refusal_that_does_not_last_fails_no_backup(stage, store, monkeypatch):
+    def refusing_once(*arguments):
+        monkeypatch.setattr(Repository, "write", write)
+        raise Forbidden("IncompleteBody")
+
+    write = Repository.write
+    monkeypatch.setattr(Repository, "write", refusing_once)
+    made = await backups(stage, "b").back_up(store)
+    assert names(store, "manifests") == {made.backup.name}

@@ -116,3 +116,15 @@ def test_a_private_night_of_half_the_users_has_a_drift_that_is_measured():
 def test_other_tastes_are_a_drift_however_the_users_grow():
     shuffled = MANY[:, np.r_[np.random.default_rng(0).permutation(200), 200:ITEMS]]
     assert drift(FEW, shuffled, README).drift > 0.6
+
+
+def test_junk_lines_that_dilute_every_row_are_a_drift():
+    junk = users(4, 2000, ITEMS // 2) + users(5, 2000, ITEMS // 2)
+    junk += users(6, 2000, ITEMS // 2)
+    assert drift(FEW, sp.csr_array(FEW + junk.sign()), README).drift > 0.6
+
+
+def test_aligned_loadings_do_not_grow_with_the_users():
+    small, large = small_and_large(README)
+    loadings = large.aligned_to(small).of_loadings(large.components_.T)
+    np.testing.assert_allclose(np.linalg.norm(loadings, axis=0), 1, atol=0.03)

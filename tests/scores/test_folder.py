@@ -143,20 +143,23 @@ def test_long_picks_are_named_a_few_rows_at_a_time(monkeypatch):
     assert pa.concat_tables(tables)["picks"].to_pylist() == expected
 
 
+@pytest.mark.parametrize("dropped", ["part-00001", "_farspan.json", "_SUCCESS"])
 def test_a_copy_that_the_store_silently_drops_leaves_no_folder_that_looks_whole(
-    tmp_path, monkeypatch
+    tmp_path, monkeypatch, dropped
 ):
     class Dropping(Objects):
         def copy_file(self, source, target):
-            if "part-00001" not in target:
+            if dropped not in target:
                 Objects(lambda: None).copy_file(source, target)
 
     def use(system):
         monkeypatch.setattr(score_folder, "locate", lambda path: File(system, path, str(path)))
 
+    use(Objects(lambda: None))
+    write(out := tmp_path / "out", 0)
     use(Dropping(lambda: None))
-    with pytest.raises(Unavailable, match="has not copied part-00001"):
-        write(out := tmp_path / "out", 1)
+    with pytest.raises(Unavailable, match=f"has not copied {dropped}"):
+        write(out, 1)
     assert not is_whole(out)
     use(Objects(lambda: None))
     write(out, 1)

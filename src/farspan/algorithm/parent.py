@@ -38,6 +38,7 @@ class Packed(NamedTuple):
     reliability: Array
     spares: Array
     spared: Array  # whether each item has a row of spares
+    idf: Array  # zeros, if the version has none
 
     @staticmethod
     def of(old: Parameters, items: int) -> "Packed":
@@ -45,8 +46,9 @@ class Packed(NamedTuple):
         reliability = np.ones_like(old.mean) if old.reliability is None else old.reliability
         spares = np.zeros((0, 0), np.float16) if old.spares is None else old.spares
         spared = np.zeros(0, bool) if old.spared is None else old.spared
-        vectors = [np.pad(a, (0, items - len(a))) for a in (old.mean, reliability, spared)]
-        return Packed(old.components, vectors[0], vectors[1], spares, vectors[2])
+        idf = np.zeros(0, np.float32) if old.idf is None else old.idf
+        vectors = [np.pad(a, (0, items - len(a))) for a in (old.mean, reliability, spared, idf)]
+        return Packed(old.components, vectors[0], vectors[1], spares, vectors[2], vectors[3])
 
     def loadings(self, places: Array | slice = slice(None)) -> Array:
         """Some items' components."""

@@ -12,7 +12,7 @@ from farspan.algorithm.decision import Decision, columnwise, matrix
 from farspan.algorithm.job import Job, Source
 from farspan.algorithm.parent import read_parent
 from farspan.algorithm.rows import Directions, Rows
-from farspan.arrays import Array
+from farspan.arrays import Array, exp, log
 from farspan.concurrency import both
 from farspan.dataflow.blocks import Arithmetic, Block, Deferred, inner, mixed
 from farspan.dataflow.messages import note
@@ -20,10 +20,12 @@ from farspan.dataflow.parts import on_every_node, total
 from farspan.dataflow.site import Arrays
 from farspan.errors import Refused
 from farspan.kernels import dense
+from farspan.kernels.lines import weighted_squares
 from farspan.parameters import Parameters
 from farspan.plain import as_read, packed
-from farspan.rescaling import spread_unit, unit_by_variances
+from farspan.rescaling import spread_unit, unit_by_variances, within
 from farspan.specs import Privacy, Quality, Solution
+from farspan.weighting import item_divisors
 
 FLOAT32_RANGE = 1e3  # of variances, beyond which float32 leaves the first in the last's residual
 _SAME_AXIS = 0.5  # a component this close to one of the parent's takes its sign
@@ -96,6 +98,7 @@ class Orientation(Struct, frozen=True):
     rotation: bytes | None = None
     overlap: bytes | None = None
     most_drift: float | None = None
+    unit: float | None = None
 
 
 async def publish(
@@ -124,6 +127,19 @@ async def publish(
         width = old.components.shape[1] + len(spared)
         return lambda: inner(make(), old.directions(width, found.places(strip)))
 
+    async def rescaling_term(strip: int) -> Deferred:
+        """The logarithms of the changes of the parent's items' weights, by their loadings."""
+        assert parent and idf is not None
+        old, weighting = await read_parent(site, job.layout, source, strip), job.model.weighting
+
+        def term() -> Array:
+            shares = weighted_squares(old.directions(parent.k, slice(None)), np.ones(parent.k))
+            before = item_divisors(old.idf, parent.rows, weighting)
+            now = item_divisors(idf[layout.span(strip)], columns.rows, weighting)
+            return inner(shares[:, None], np.c_[log(before / now), np.ones(len(now))], True)
+
+        return term
+
     def variances(values: Array) -> list[float]:
         own: list[float] = (np.ldexp(values, -2 * columns.exponent) / (columns.rows - 1)).tolist()
         return own
@@ -133,9 +149,13 @@ async def publish(
         largest = extreme([row for reply in replies for row in reply])
         axes = await site.compute(orient, largest, along[:, : parent.k] if parent else None)
         if parent:
-            own = variances(found.values)
-            furthest = spread_unit(job.model.weighting, columns.entries, parent.entries)
-            unit = unit_by_variances(own, parent.explained_variance, furthest)
+            own, unit = variances(found.values), 1.0
+            if rescales:
+                ((logs, shares),) = await rescaling()
+                by_items = float(exp(np.array([logs / (shares or 1)]))[0])
+                furthest = spread_unit(job.model.weighting, columns.entries, parent.entries)
+                unit = unit_by_variances(own, parent.explained_variance, within(by_items, furthest))
+                axes = replace(axes, unit=unit)
             both_variances = [v / (unit * unit) for v in own], parent.explained_variance + spared
             axes = replace(axes, most_drift=await site.compute(_most_drift, along, *both_variances))
         if axes.overlap and found.along_parent is not None:
@@ -145,6 +165,8 @@ async def publish(
 
     extremes = on_every_node(site, "extremes", on_this_node)
     overlap = total(site, "drift", rows.own_strips * job.has_parent, overlap_term, limbs=2)
+    rescales = job.has_parent and bool(job.model.weighting.powers[1])
+    rescaling = total(site, "unit", rows.own_strips * rescales, rescaling_term, limbs=2)
     axes = msgpack.decode((await note(site, "signs", 0, decide)).payload, type=Orientation)
     signs = np.array(axes.signs, np.float32)
 
@@ -191,6 +213,7 @@ async def publish(
         secure=job.is_secure,
         spare_variances=None if found.spare_values is None else variances(found.spare_values),
         most_drift=axes.most_drift,
+        unit=axes.unit,
     )
     return readable(solution), receipts
 

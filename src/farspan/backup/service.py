@@ -17,7 +17,7 @@ from farspan.backup.making import Making
 from farspan.backup.restoring import Restoring
 from farspan.backup.site import DeclareInPlace, Site
 from farspan.concurrency import first_of
-from farspan.errors import BadInput, FarspanError, Unavailable
+from farspan.errors import BadInput, FarspanError, Forbidden, Unavailable
 from farspan.jobs.restores import declare_in_place
 from farspan.jobs.site import SiteServices
 from farspan.sitelog.requests import on_duty
@@ -145,7 +145,7 @@ async def _persistently(attempt: Callable[[], Awaitable[Report]]) -> Report:
     for _ in range(ATTEMPTS - 1):
         try:
             return await attempt()
-        except Unavailable as error:
+        except (Unavailable, Forbidden) as error:  # a store's refusal is lasting once it has lasted
             logger.warning("a backup or restore begins again: %s", error)
             await asyncio.sleep(RETRY_S)
     return await attempt()

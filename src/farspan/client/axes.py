@@ -165,8 +165,8 @@ class Aligned(FittedTransformer):
         return scores @ self.rotation_ + self.offset_
 
     def of_loadings(self, loadings: Floats) -> Floats:
-        """Some items' loadings (n, the model's k), on the earlier axes."""
-        return loadings @ self.rotation_.astype(np.float32)
+        """Some items' loadings (n, the model's k), on the earlier axes. They have no unit."""
+        return loadings @ (self.rotation_ * self._unit).astype(np.float32)
 
     @property
     def explained_variance_(self) -> Doubles:
@@ -195,7 +195,7 @@ class Aligned(FittedTransformer):
 
     def _vector_runs(self, standardise: bool) -> VectorRuns:
         for columns, own in self.model.vector_runs(standardise):
-            loadings = self.of_loadings(own[:, :-1]) * np.float32(self._unit**2)
+            loadings = self.of_loadings(own[:, :-1]) * np.float32(self._unit)
             last = own[:, -1] - loadings @ self.offset_  # which the users' vectors include
             yield columns, np.column_stack([loadings, last.astype(np.float32)])
 

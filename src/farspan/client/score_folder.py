@@ -182,13 +182,21 @@ class ScoreFolder:
                 copy(name, name)
                 failpoint("scores.in_commit")
             copy(ABOUT + turn, ABOUT)
-            # A store says "OK" before it copies, and Arrow takes a cut answer for success.
-            if lacking := {*parts, ABOUT}.difference(self._own_files(self._folder)):
-                raise Unavailable(f"the store has not copied {min(lacking)}; run this again")
+            self._check_copied(parts, ABOUT + turn)
             self._delete(self._folder, set(markers))
             copy(SUCCESS + turn, SUCCESS)
+            self._check_copied([SUCCESS], ABOUT + turn)
         with suppress(FileNotFoundError):  # that other run removes it too
             self._remove(self._draft)
+
+    def _check_copied(self, names: list[str], about: str) -> None:
+        """A store says "OK" before it copies, and Arrow takes a cut answer for success."""
+        lacking = {*names, ABOUT}.difference(self._own_files(self._folder))
+        if not lacking:
+            with (self._draft / about).open() as own, (self._folder / ABOUT).open() as copied:
+                lacking = set() if own.read() == copied.read() else {ABOUT}
+        if lacking:
+            raise Unavailable(f"the store has not copied {min(lacking)}; run this again")
 
     def _write_about(self, about: About, name: str) -> None:
         with self._new_file(name) as file:

@@ -7,7 +7,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from farspan.arrays import Array
-from farspan.rescaling import spread_unit, unit_by_variances
 from farspan.specs import SKETCH_PROBES, Solution
 from farspan.versions.api import Manifest
 
@@ -28,8 +27,7 @@ def measured(manifest: Manifest, parent: Manifest) -> Manifest:
     Without sketches, a new direction may have come from nothing or from a near-tie. The job's
     `most_drift` then stays, and the drift is None if that is far above what can be seen.
     """
-    old = parent.solution
-    new = _in_units_of(old, manifest)
+    new, old = _in_parent_s_units(manifest.solution), parent.solution
     assert new.overlap is not None
     rows = np.frombuffer(new.overlap, "<f4").reshape(-1, old.k).astype(np.float64)
     (overlap, shares), before = np.split(rows, [new.k]), np.array(old.explained_variance)
@@ -47,10 +45,8 @@ def measured(manifest: Manifest, parent: Manifest) -> Manifest:
     )
 
 
-def _in_units_of(old: Solution, manifest: Manifest) -> Solution:
-    new = manifest.solution
-    furthest = spread_unit(manifest.model.weighting, new.entries, old.entries)
-    unit = unit_by_variances(new.explained_variance, old.explained_variance, furthest)
+def _in_parent_s_units(new: Solution) -> Solution:
+    unit = new.unit or 1
     return replace(
         new,
         explained_variance=[each / (unit * unit) for each in new.explained_variance],
