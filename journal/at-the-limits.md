@@ -3,14 +3,14 @@
 `python -m benchmarks.limits` takes one limit at a time, while another client saves a row five times a second. With `--kill`, a node dies in each step.
 A case fails if an event loop computes for over 0.5 s, a leader changes without a fault, a job passes `memory_bytes`, or an acknowledged row is missing.
 
-Each figure is from one run, on a shared machine with 32 cores and a load of 50 to 300. So the seconds say little. A hold counts only the loop's own CPU time.
+Each figure is from one run, on a shared machine with 32 cores and a load of 20 to 300. So the seconds say little. A hold counts only the loop's own CPU time.
 Memory is a process's peak resident size. No cgroup enforced it.
 
 ## Sizes
 
 | case | size | result |
 | --- | --- | --- |
-| `datasets` | 1,000 datasets and models at four sites | No hold. `status` took 3 s. The erasure from all was stopped before it ended. |
+| `datasets` | 1,000 datasets and models at four sites | No hold. `status` and the lists took 2 s. **The erasure from all is slow:** it was stopped after about 720 datasets and over 9 minutes. |
 | `ledger` | 1,000 open loads, 10,000 quarantines | Right. |
 | `window` | 3,660 days | No hold in the loads, the correction or a job. An erasure of a key that is in every day had not been rewritten when the run was stopped. |
 | `commit` | 135,000 batches in one commit | **Missed:** a hold of 1.0 s, and 1.5 s in a job on those batches. No leader changed. |
@@ -28,6 +28,7 @@ Peaks are in MiB, for a cold job and for the night after it.
 | `tall_open` | The same, open | 1,024 | 935, 906. Before, 1,761. |
 | `wide` | 8M columns, half the limit | 1,622 | 1,338, 1,473 |
 | `wide_weighted` | 16M columns | 2,904 | 2,580, 2,722 |
+| `widest` | 67M columns, open | 4,096 | 3,054, 3,211 |
 | `large_k` | k = 614 | 4,096 | 2,712 |
 | `tightest` | 250,000 rows, k = 200 | 368 | 323, 310 |
 | `tightest` | The same, open, in six rounds | 482 | **627, 635.** The plan had warned, and expected 610. |
@@ -37,7 +38,7 @@ Peaks are in MiB, for a cold job and for the night after it.
 
 At k = 400, the cold job first took 715 MiB. `denoise.ritz` had about ten matrices of the basis's size alive at once, and now works in place.
 
-With `--kill`, `erasure`, `commit`, `tall` and `wide` were right at a tenth of their sizes. The other cases have not run with it, and `widest` has not run at all.
+With `--kill`, `erasure`, `commit`, `tall` and `wide` were right at a tenth of their sizes. The other cases have not run with it.
 
 The least budget is only a bound for refusing. An open job of few rounds took 485 MiB where one of many took 635, and a plan cannot tell them apart. So it refuses by the first, and warns by the second.
 
