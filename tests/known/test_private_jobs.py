@@ -4,6 +4,7 @@ from argparse import Namespace
 
 import numpy as np
 import pytest
+import scipy.sparse as sp
 
 from farspan.config import EXPOSURE_LIMIT
 from farspan.exposure.pacing import YEAR_NIGHTS
@@ -56,3 +57,15 @@ def test_one_large_count_leaves_the_variances_within_their_bound_of_the_unclippe
     true = np.var(x @ version.components.T, axis=0, ddof=1)
     if (worst := (true / version.stated).max() - 1) > (version.quality.variance_error or 0):
         pytest.fail(f"one is {worst:.0%} off")
+
+
+@known("on a flat spectrum, the other rows blur such a trend in the search and in the look")
+def test_a_night_counts_a_trend_of_fifty_rows_on_old_items():
+    (x,) = rows.clicks(70_000, 3000, 6, "equal", sites=1, tastes=40)
+    fans = sp.csr_array(rows.random(0).random((50, 30)) < 0.5, dtype="f4")
+    fans.resize(x.shape)
+    trial, how = Trial(0), {"weighting": Weighting(idf=True)}
+    parent = trial(split(x), 3, **how)
+    for trial.secret in range(12):
+        if (night := trial(split(x.maximum(fans)), 3, parent, **how)).unforeseen > 1:
+            pytest.fail(str(night))
