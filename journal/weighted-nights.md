@@ -72,3 +72,16 @@ Another 288 jobs drew ten weightings, communities on rare items, risen items and
 The author of the changes wrote that generator, so it is no independent test.
 
 The reconstruction search on CiteULike-a, with both powers at k = 64 and three jobs, recovered no row of one user. Its largest fragment was 28 of 229 items, from the model.
+
+## Still wrong: a trend on old items
+
+An independent test found nights under `--idf` that commit at 3% for a stated 0.5%, in 4 of 33 draws. The look ends once one noisy Gram matrix is under the gap.
+A flat spectrum is worse. With 70 to 100 users on 30 of 3,000 equally popular items, the trend has up to twice the first component's value. By calculation the other items blur it even on the search's 128 probes.
+
+| | nights that missed 19 to 27%, and stated under 2% |
+| --- | --- |
+| 0.11.0 | 12 of 44 |
+| now | 14 of 26 |
+| with the masses' full exposure again | 20 of 46 |
+
+So this release may be worse at it, and the cause is not traced. The scout of risen items still goes by masses, where the counts are more precise. That is the next thing to try. The expected failure is in tests/known/test_private_jobs.py.
