@@ -50,6 +50,8 @@ Settled changes used to be told as whole notes. They are now three or four numbe
 It also found two older bugs. The lists of erasures from witnesses and backups were merged by their stamps, so after a wrong clock a readmission could follow an erasure that it had preceded. A note now keeps the place that the longest list gives it.
 And if a later backup had been made under a leader whose clock was ahead, the first backup after the resumption took it for a forgotten one, and opened another loss. A restore now records the later backups that it has read.
 
+After the fixes, seed 3 ran 20 steps with 345 changes, 675 repeats and 21 comparisons, and seed 5 ran 12 with 182, 240 and 12. Both always had the twin's rows. In seed 3 a snapshot from before a backup under a fast clock was recorded as two losses. That is a known issue, so the campaign resumes again and counts it.
+
 ## What a second test of restores found
 
 An independent test of the first version showed six more ways on real nodes.

@@ -42,10 +42,13 @@ async def test_missing_a_deletion_of_0_4_0_is_no_loss(stage):
 @on_stage()
 async def test_a_batch_of_the_last_moment_is_asked_for(stage, monkeypatch):
     await stage.back_up("b")
+    await stage.put("b", "noted")
+    await noted(stage, BATCHES, 2)  # so the loss shows, however late the tidemark is
     with monkeypatch.context() as patch:
         patch.setitem(SOURCES, "batch", lambda *_: [])  # as if the site died before its telling
         await stage.put("b", "last")
         await lose(stage)
+    await stage.put("b", "noted", replay=True)
     await refused_for(stage, "batch last")
 
 
