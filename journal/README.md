@@ -662,6 +662,7 @@ Under each subject, the decisions come first, and then the bugs that shaped them
 - [Checking the promises from outside](fault-campaign.md)
 - [Following the manual from install to upgrade](manual-walk.md)
 - [A second walk through the manual, with an outage and a restore](a-walk-through-the-manual.md)
+- [Independent tests of release 0.12.0](testing-0.12.0.md)
 - [Changed tests](changed-tests.md)
 - [What the code assumes about its libraries](library-assumptions.md)
 - [A review of the documented limits](limits-review.md)
