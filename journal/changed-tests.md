@@ -345,3 +345,25 @@ Independent, model-run reviews found these tests weaker after the fixes for 0.9.
 | `scores/test_farms.py`, the private site | The first warning had to name the farm's strongest component. Now any may, and every component that is named must list exactly the farm. | The farm lies about evenly in components 1 and 6, and warnings come in the components' order. So the old form failed in 13 of 120 draws. The new checks held in all of them. |
 
 A second, model-run reading of the seeded tests in `exposure/` found one more gap. A rehearsal's keys do not derive from the snapshot, so those tests would not notice a forecast and its job that pay twice.
+
+## From 8ac9f2a8 to release 0.12.0
+
+These are independent, model-run readings of the changes up to 4ce3202e, and the tests were not run for them.
+
+| file under `tests/` | what changed | verdict |
+| --- | --- | --- |
+| `../benchmarks/verdict.py`, `test_fit.py` | Their limits on the miss use `privacy_cost`, which now includes `unseen_cost`. So does the former's limit on the total variance. | **Looser** wherever the unseen part is over 0. This follows the manual. `privacy/judge.py` subtracts that part again, and keeps the old bound. |
+| `known/private_faults.py` | One more fault is listed: chain 20669 may miss more than it foresees. | **Looser by one case.** It failed in 4 of 8 draws, and in 3 of 8 under 0.11.0, so it seems to be no regression. |
+| `privacy/test_refusals.py` | The night with far rows runs under one secret, where it ran under three. | **Weaker in its draws,** but stricter in its check: the stated cost must now always exceed the miss. |
+| `privacy/test_release.py`, `leak/crossing.toml` | A new message without noise tells the powers of two of what the distance bound took from a site's rows. It is exempt from the check of sensitivity, and is classed as a size. | **Wider by design.** A new test demands that, of its jobs, only the one beside years and without an epsilon sends it. |
+| `backup/test_undeclared.py` | A replay no longer forks the items, so the test demands equal catalogues and scores in place of two refusals. | Stricter for the replay. **Weaker for a fork,** which an undeclared snapshot can still cause. `jobs/test_identity.py` checks both refusals, but on the stage and with the new guard mocked away. |
+| `campaign/test_sites_campaign.py` | A site no longer settles a loss with a false "reloaded". It resumes as "lost", and the checker is patched to overlook that word. | **Weaker.** It shows that the checker sees missing rows, but not that it reads a real false settlement. The product now refuses that word. |
+| `campaign/replays.py` | It is a new file. After skewed clocks and a snapshot, a backup may now meet a conflict, and is then tried again after another replay. | **Weaker than at first.** This allows for a known issue, which `known/test_restores.py` shows. Any other conflict in that state passes too, if the replay clears it. |
+| `jobs/test_footprint.py` | The test that a tall job is refused on half the disk that it needs is now an expected failure in `known/test_disks.py`. | **Weaker than at first,** though that test was added after 8ac9f2a8. The refusal also hit jobs that fit. Such a job now gets only a warning, which is a known issue. |
+| `jobs/test_nights.py` | It is a new file. Its test of a longer deadline no longer demands that the hasty scheduler is refused. | **Slightly weaker than at first.** The patient scheduler must still get the second job, now with and without `min_sites`. |
+| `deploy/airflow_runs.py` | While a site is down, the command itself tries again, so the task succeeds at its first attempt. | **Slightly weaker:** no case has real Airflow retry a task. |
+| `scores/test_farms.py` | At the private site, the expected component comes from the farm's scores, and not from its loadings. | **Slightly weaker,** since the warning finds it in much the same way. |
+| `stored/test_releases.py` | The correction of an old release's history passes `again`, because one line coincides with another addition. | **Slightly weaker.** The check for repeats is waived for the whole correction. Changing that line would keep it. |
+| `inputs/test_repeats.py` | The day is dropped by the new kind of log entry, which notes the loads that it drops. | As strict for new entries. **Slightly weaker** for a day that 0.11.0 expired too early, which the test no longer covers. |
+
+The other files are as strict or stricter, and most only gained cases. Two that were weaker for a time are restored: `inputs/test_random_commands.py` no longer waives the check for repeats, but only the new refusal of an addition after a day's full load, and `backup/test_uploads.py` again has its case of an unknown error, now as a lasting refusal. The test of the deleted `known/test_erasures.py` and one of `known/test_memory.py` became ordinary tests, and the new expected failures in `known/` record open bugs. Four files in `jobs/` mock the new guard away to make their fork, and keep their assertions. A few in `inputs/` pass `again` or use other lines where the new rules demand it. `scenarios/test_absent_week.py` has a shared helper and other seeds for its rows, with the same checks. `scenarios/test_nights.py` and `backup/test_object_store.py` expect the exit codes that the changelog states. `scores/test_folder.py` gained three cases, and `base/test_reserve.py` changed only a mock.
